@@ -25,6 +25,24 @@ class LayoutTest {
                 .setParameters(Parameters.newBuilder().setReplicas(3));
     }
 
+    /** The operator may have raised the number of replicas since this table. */
+    @Test
+    void aBucketsOnlyReplicaIsTooFewWhereTheControlGroupHasThree() {
+        Layout layout = new Layout();
+        for (List<Integer> control : List.of(List.of(1), List.of(1, 2, 3))) {
+            long version = layout.version() + 1;
+            layout.apply(change(version)
+                    .setParameters(Parameters.newBuilder().setReplicas(1))
+                    .addPlacements(Placement.newBuilder()
+                            .setGroup(Groups.CONTROL)
+                            .addAllReplicas(control)
+                            .setVersion(version))
+                    .build());
+
+            assertThat(layout.areTooFew(0, 1)).isEqualTo(control.size() == 3);
+        }
+    }
+
     @Test
     void copiesThatFollowDeltasAtAnyPaceHoldWhatWasPut() {
         Random random = new Random(1);

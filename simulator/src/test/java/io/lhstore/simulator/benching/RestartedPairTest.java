@@ -2,6 +2,7 @@ package io.lhstore.simulator.benching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.Rescuer;
@@ -11,8 +12,9 @@ import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both of a bucket's benched pair start while the control group is down, whose nodes alone have heard them. */
 class RestartedPairTest extends Script {
@@ -22,8 +24,7 @@ class RestartedPairTest extends Script {
     private List<Host> pair;
     private Host benched;
 
-    @BeforeEach
-    void bench() {
+    private void bench() {
         controlNodes = 3;
         start(3, 1);
         put(KEY, "old");
@@ -34,8 +35,12 @@ class RestartedPairTest extends Script {
         seconds(10);
     }
 
-    @Test
-    void oldCopiesServeNeitherBeforeNorAfterItReturns() {
+    /** Until an upgrade ends, no start registers with the control group, so only its vetting guards the pair. */
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.OLDEST, FeatureLevel.SUPPORTED})
+    void oldCopiesServeNeitherBeforeNorAfterItReturns(int level) {
+        featureLevel = level;
+        bench();
         List<Disk> copies = pair.stream().map(host -> host.disk().copy()).toList();
         put(KEY, "acknowledged");
         seconds(3);
@@ -55,6 +60,7 @@ class RestartedPairTest extends Script {
     /** One of them may have been released to go on with the benched node, and only the lost disks knew. */
     @Test
     void trueDisksServeOnceItIsRecoveredAndTheyAreTrusted() {
+        bench();
         List<Host> lost = List.of(control.get(0), control.get(1), benched);
         List<Integer> ids = lost.stream().map(this::id).toList();
         lost.forEach(Host::destroy);

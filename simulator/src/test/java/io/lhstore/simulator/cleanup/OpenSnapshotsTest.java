@@ -95,6 +95,26 @@ class OpenSnapshotsTest extends Script {
     }
 
     @Test
+    void soItDoesIfOnlyThatLateReportArrivesForAWhile() {
+        start(3, 1);
+        long then = holdOldValue();
+        seconds(25);
+        Hold<PeerMessage> reports = new Hold<>(
+                cluster.wires, PeerMessage.class, message -> message.getReport().getCollectable() != 0);
+        until("a report is on its way", reports::hasCaught);
+
+        Recorded snapshot = openAt(then);
+        hold(0, 0);
+        Hold.Caught<PeerMessage> late = reports.caught.getFirst();
+        cluster.wires.inject(late.from(), late.to(), late.frame());
+        seconds(5);
+        reports.stopCatching();
+        seconds(30);
+
+        assertReadsOld(someone, snapshot);
+    }
+
+    @Test
     void aSnapshotOutlastsAHoldThatEndsJustAfterTheOracleFailedOver() {
         start(3, 1);
         long then = holdOldValue();

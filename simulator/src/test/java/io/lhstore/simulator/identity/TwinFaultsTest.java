@@ -3,6 +3,7 @@ package io.lhstore.simulator.identity;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Start;
 import io.lhstore.simulator.script.Hold;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two processes run as one node. The address leads to the newer, unless a test says otherwise. */
 class TwinFaultsTest extends Script {
@@ -79,8 +81,10 @@ class TwinFaultsTest extends Script {
     }
 
     /** Only the control nodes have heard the newer, and the older does not reach them. An operator's word on it is wrong. */
-    @Test
-    void norWithAnOldCopyOfItsPartnerInAPair() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.OLDEST, FeatureLevel.SUPPORTED})
+    void norWithAnOldCopyOfItsPartnerInAPair(int level) {
+        featureLevel = level;
         controlNodes = 3;
         start(3, 1);
         put("k/", "old");

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients flood a few nodes. */
 class PermitsTest extends Script {
@@ -292,9 +293,10 @@ class PermitsTest extends Script {
         assertThat(rationed).as("a thin client waits for the leaders").isPositive();
     }
 
-    /** Fewer permits don't shorten one node's queue of 8 ms. */
-    @Test
-    void aRationEndsWithTheOverloadThoughAShortQueueStays() {
+    /** Fewer permits don't shorten one node's queue. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 24}) // Below queue-millis, and above it.
+    void aRationEndsWithTheOverloadThoughAShortQueueStays(int shortMillis) {
         start(1, MILLI);
         cluster.hasSocketQueue = cluster.host(1)::equals;
         cluster.socketQueueMillis = 8;
@@ -303,7 +305,7 @@ class PermitsTest extends Script {
         int usual = crowd.rate();
         cluster.socketQueueMillis = 50;
         seconds(2);
-        cluster.socketQueueMillis = 8;
+        cluster.socketQueueMillis = shortMillis;
         seconds(10);
         int later = crowd.rate();
         crowd.stop();
