@@ -21,7 +21,12 @@ final class CoreDivision {
      * @param loops the core of each thread that has one
      * @param common the cores that no loop has, in this node or another
      */
-    record Layout(BitSet all, Map<Integer, Integer> loops, BitSet common) {}
+    record Layout(BitSet all, Map<Integer, Integer> loops, BitSet common) {
+        /** Whether loops have half of all cores, and this process has some of those. */
+        boolean isTight() {
+            return !loops.isEmpty() && 2 * common.cardinality() <= all.cardinality();
+        }
+    }
 
     private final CoreClaims claims;
     private final Map<Integer, CoreNeed> needs = new HashMap<>();

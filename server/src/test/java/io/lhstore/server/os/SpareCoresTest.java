@@ -29,7 +29,7 @@ class SpareCoresTest {
     @Test
     void aWriterYieldsOnlyAfterACalmSpellAndNoThreadThatItStartsDoes() throws Exception {
         assumeTrue(SpareCores.mayReturn(), "needs ulimit -e 20");
-        SpareCores.Group group = new SpareCores.Group(SpareCores::makeNicer);
+        SpareCores.Group group = new SpareCores.Group(thread -> SpareCores.makeNicer(thread, SpareCores.WRITERS_NICER));
         try (ExecutorService writer = named("lhstore-write");
                 ExecutorService helper = named("rows-sync")) {
             LinuxThread thread = writer.submit(LinuxThread::current).get();

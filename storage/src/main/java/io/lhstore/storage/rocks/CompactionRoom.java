@@ -84,6 +84,7 @@ final class CompactionRoom {
         // told to stay as far below it.
         files.setMaxAllowedSpaceUsage(files.getTotalSize() + free + OUT_OF_REACH_BYTES);
         files.setCompactionBufferSize(OUT_OF_REACH_BYTES + free - room(free));
+        files.setDeleteRateBytesPerSecond(Tuning.deletedBytesPerSecond(tableBytes));
         files.setMaxTrashDBRatio((double) free / FREE_PER_UNDELETED / (double) (files.getTotalSize() + 1));
         if (free < Tuning.MOST_LEVEL0_TABLES * stageBytes && wouldRunOut(free)) {
             rocks.abortAllCompactions();

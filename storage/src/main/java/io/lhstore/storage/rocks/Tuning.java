@@ -52,7 +52,10 @@ public final class Tuning implements AutoCloseable {
     private static final int MAX_STAGE_BYTES = 192 << 20;
 
     /** A file system that discards what it frees holds up the log's syncs for as long as that takes. */
-    private static final long DELETED_BYTES_PER_SECOND = 128 << 20;
+    private static final long MOST_DELETED_BYTES_PER_SECOND = 128 << 20;
+
+    private static final long LEAST_DELETED_BYTES_PER_SECOND = 32 << 20;
+    private static final int SECONDS_TO_DELETE_ALL = 64;
 
     private static final long DELETED_BYTES_PER_STEP = 8 << 20;
 
@@ -129,7 +132,8 @@ public final class Tuning implements AutoCloseable {
                 max_manifest_file_size=%d
                 """, FLUSHES, COMPACTIONS, MANIFEST_GROWTH_PERCENT, MIN_MANIFEST_BYTES))));
         startThreads(1);
-        files = new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 2, DELETED_BYTES_PER_STEP);
+        files = new SstFileManager(
+                Env.getDefault(), null, deletedBytesPerSecond(storedBytes), 2, DELETED_BYTES_PER_STEP);
         database.setSstFileManager(files);
         // Format 1 has tables in all of 16 levels. RocksDB merges them down, a few tables at a time.
         versions =
@@ -142,6 +146,12 @@ public final class Tuning implements AutoCloseable {
                 optimize_filters_for_hits=%b
                 """, LEVELS, View.FILTERED_BYTES, skipsLastFilters));
         small = family(stageBytes / 4, "");
+    }
+
+    /** @param tableBytes with those that wait to be deleted, so that the pace rises if they pile up */
+    static long deletedBytesPerSecond(long tableBytes) {
+        return Math.clamp(
+                tableBytes / SECONDS_TO_DELETE_ALL, LEAST_DELETED_BYTES_PER_SECOND, MOST_DELETED_BYTES_PER_SECOND);
     }
 
     int stageRecords() {
