@@ -85,7 +85,7 @@ A cold process takes about 30 s, and 15 s of CPU in its compilers, to reach its 
 
 In the final timing, of eda3bc46f, the closed loop did 23,600 to 27,800 a second, against 21,500 to 24,300 for 0.6.0. For three minutes, p99 was 408 ms at 22,000 a second, 63 at 20,000 and 56 at 18,000. 0.6.0 held 14,000 in one run of two.
 
-At 18,000 the servers used 4.9 of their six cores, so it was not the peak that failed. The median was 19 ms, and 35 seconds all over the run had a p99 above 50. Those seconds were not traced.
+At 18,000 the servers used 4.9 of their six cores, so it was not the peak that failed. The median was 19 ms, and 35 seconds all over the run had a p99 above 50. [Those seconds were traced later](bursts.md).
 Every try above was judged in a closed loop or in overload, and that was a mistake: none looked at the tail of an open loop that keeps up.
 The suspects are the writers at nice 10 on the loops' cores, [the spaced syncs](batching.md#one-policy), the longer pauses of a larger young generation, and the generator.
 
@@ -128,7 +128,7 @@ Each version then ran four of those workloads and `index`, with three nodes and 
 Twice the p99 was not reproduced. That may take divided cores, where the compilers share three with the sockets and the log.
 [A sort by bytes](full-cores-sort.patch) for rows with many keys took a drain's ordering from 475 and 354 ns a record to 418 and 288. That is about 0.3% of a node's CPU, so it was left out.
 
-[Less inlining](full-cores-inline.patch), with `FreqInlineSize=100` and `MaxInlineLevel=9`, cuts the compiling. One node of three had it, and the nodes took turns. These are seconds of CPU, summed over three crowded runs, without and with it.
+Less inlining, with `FreqInlineSize=100` and `MaxInlineLevel=9`, cuts the compiling, and nodes now start so. One node of three had it, and the nodes took turns. These are seconds of CPU, summed over three crowded runs, without and with it.
 
 | in this order | compilers | loop | writing and reading the rows |
 |---|--:|--:|--:|

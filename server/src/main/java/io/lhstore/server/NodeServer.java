@@ -282,6 +282,7 @@ final class NodeServer {
         Map<String, Long> figures =
                 new TreeMap<>(network.loop().ask(network::metrics).join());
         figures.put("row_writes_yield", SpareCores.writersYield() ? 1L : 0L);
+        figures.put("bursts_yield", SpareCores.burstsYield() ? 1L : 0L);
         figures.put("compactions_yield", SpareCores.compactionsYield() ? 1L : 0L);
         figures.put("loop_cores", (long) LoopCores.held());
         figures.putAll(ProcessSurroundings.metrics(config.network().tls()));
