@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ public final class Layout {
 
     /** The same. A node looks up several for each frame. */
     private final Map<Integer, Member> byId = new HashMap<>();
+
+    /** What {@link Loops#nodeOf} has found since the last change of a member. Each refusal names its node. */
+    final Map<Integer, Integer> firstLoops = new ConcurrentHashMap<>();
 
     /** By id: a version no older than the member's last change. */
     private long[] memberVersions = new long[0];
@@ -121,6 +125,7 @@ public final class Layout {
         for (Member member : table.getMembersList()) {
             members.put(member.getId(), member);
             byId.put(member.getId(), member);
+            firstLoops.clear();
             if (memberVersions.length <= member.getId()) {
                 memberVersions = Arrays.copyOf(memberVersions, member.getId() * 3 / 2 + 1);
             }

@@ -66,8 +66,11 @@ public final class Loops {
         if (member == null || index(member.getAddress()) == 0) {
             return id;
         }
-        // The first loop joins before the others. A later member with its address came after their removal.
-        String process = process(member);
+        return layout.firstLoops.computeIfAbsent(id, later -> firstLoop(later, process(member), layout));
+    }
+
+    /** It joins before the others. A later member with its address came after their removal. */
+    private static int firstLoop(int id, String process, Layout layout) {
         for (int earlier = id - 1; earlier > 0; earlier--) {
             Member first = layout.member(earlier);
             if (first != null && first.getAddress().equals(process)) {
