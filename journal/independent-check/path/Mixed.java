@@ -1,7 +1,6 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.*;
-import io.lhstore.client.bulk.WriteRun;
 import io.lhstore.client.recipes.*;
 import io.lhstore.client.testing.Crashes;
 import java.nio.file.*;
@@ -135,23 +134,22 @@ public class Mixed {
         });
     }
 
-    /** Imported values are empty, which a page must tell from a deletion. */
+    /** Imported values are empty, which a read must tell from a deletion. */
     static void importRow() {
         String row = "in-" + name + FRONT.get();
-        WriteRun run = new WriteRun();
-        for (int i = 0; i < PAGE; i++) run.add(Key.of(row, column(i)), new byte[0]);
+        Map<Key, byte[]> run = new HashMap<>();
+        for (int i = 0; i < PAGE; i++) run.put(Key.of(row, column(i)), new byte[0]);
         for (int i = 0; i < 10; i++) {
             byte[] ballast = new byte[1000];
             ThreadLocalRandom.current().nextBytes(ballast);
-            run.add(Key.of("ballast" + value()), ballast);
+            run.put(Key.of("ballast" + value()), ballast);
         }
         long before = insist(() -> store().timestamp());
-        int[] left = insist(() -> store().admin().pages().write(run));
         insist(() -> store().transact(tx -> {
-            for (int write : left) tx.put(run.key(write), run.value(write));
+            run.forEach(tx::put);
             return true;
         }));
-        log("import", row, PAGE, before, insist(() -> store().timestamp()), left.length);
+        log("import", row, PAGE, before, insist(() -> store().timestamp()), run.size());
         FRONT.incrementAndGet();
     }
 

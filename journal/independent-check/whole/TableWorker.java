@@ -12,7 +12,7 @@ import org.jspecify.annotations.*;
 @NullMarked
 public class TableWorker extends Worker {
     static final List<String> TABLES = List.of("default", "hashed", "sorted");
-    static final int SITES = 24, PAGES = 120;
+    static final int SITES = 24, PAGES = 120, TRIPLES = 4000;
 
     final Map<String, Table> tables = new ConcurrentHashMap<>(Map.of("default", Table.DEFAULT));
     volatile boolean hasTables;
@@ -101,6 +101,18 @@ public class TableWorker extends Worker {
         }
     }
 
+    /** Its keys are always written together, with one value. */
+    List<Key> triple(int number) { return IntStream.range(0, 3).mapToObj(i -> key(TABLES.get(i), "g" + number + "-" + i, "c")).toList(); }
+
+    void getUnlessInDoubt(View view, List<Key> keys) {
+        try {
+            view.get(keys);
+        } catch (RefusedException e) {
+            if (!e.reason().equals(Optional.of("in_doubt"))) throw e;
+            log("J", "triples", "in_doubt", 0);
+        }
+    }
+
     @Override
     int step(String job) {
         String site = site();
@@ -143,6 +155,19 @@ public class TableWorker extends Worker {
                     log("J", job, "PartLostException", 0);
                 }
                 return random(10) == 0 ? 15_000 : 1000;
+            }
+            case "triple" -> {
+                List<Key> keys = triple(random(TRIPLES));
+                byte[] value = value(12);
+                transact(client(), Isolation.SNAPSHOT, view -> keys.forEach(key -> view.write(key, value)));
+                return 10;
+            }
+            case "triples" -> {
+                read(client(), view -> IntStream.range(0, 10).forEach(_ -> getUnlessInDoubt(view, triple(random(TRIPLES)))));
+            }
+            case "all-triples" -> {
+                read(clients.get(0), view -> IntStream.range(0, TRIPLES).parallel().forEach(i -> getUnlessInDoubt(view, triple(i))));
+                return 600_000;
             }
             case "drop" -> {
                 dropAndCreate();

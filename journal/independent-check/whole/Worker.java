@@ -402,7 +402,7 @@ public class Worker {
     void repeat(String job) {
         do {
             int[] pause = {100};
-            if (flooding || !job.matches("flood|crowd")) attempt(job, () -> pause[0] = step(job)); else pause[0] = 500;
+            if (flooding || !job.matches("flood|crowd|triple")) attempt(job, () -> pause[0] = step(job)); else pause[0] = 500;
             nap(random(2 * pause[0] + 1));
         } while (!stopped);
     }

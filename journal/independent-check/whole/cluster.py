@@ -5,6 +5,7 @@ import os
 import signal
 import ssl
 import subprocess
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -91,6 +92,22 @@ class Cluster:
             "gateway", "--listen", GATEWAYS[name], "--cluster", self.addresses, "--timeout", "1s" if name == "gateway1" else "10s", *self.certificate("node")]
         self.spawn(name, [(build or self.build) / "bin/lhstore", *words],
                    {"LHSTORE_JAVA_OPTS": "-XX:TieredStopAtLevel=1" + " -Xmx1g" * (name != "agent")} | ({"LHSTORE_LINK": AGENT} if name == "gateway2" else {}))
+
+    def start_worker(self, name: str, jobs: str, build: Path | None = None, role: str = "client", at: int = 0, **environment: str) -> None:
+        build, common = build or self.build, [address(at) if at else self.addresses, AGENT, self.folder, name]
+        if "python" in name:
+            command = [sys.executable, Path(__file__).resolve().with_name("worker.py"), *common, ",".join(GATEWAYS.values())]
+        else:
+            command = [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED",
+                       f"-XX:{'ArchiveClassesAtExit' if name == 'define' else 'SharedArchiveFile'}={self.folder}/{build.name}.jsa",
+                       "-cp", f"{build}/client/lhstore-client-all.jar:{build}/workers.jar", "TableWorker" if build == self.build else "Worker", *common]
+        environment |= {"LHSTORE_TLS": self.certificate(role)[1]} if self.tls else {}
+        self.spawn(name, command + jobs.split(), environment | {"PYTHONPATH": f"{build}/python"})
+
+    def finish(self, *names: str) -> None:
+        for name in names:
+            assert self.processes[name].wait(150) == 0, name
+            del self.processes[name]
 
     def page(self, where: str, path: str) -> tuple[int, str]:
         context = None

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Runs one scenario, and judges its record. `all` makes the builds, and runs every scenario.
+It goes on for at least SECONDS, and until each of the scenario's own faults has had its turn.
 
 Usage: [FAULTS=NAME,...] [FULL_JIT=1] [FORGE=1] unshare --net run.py NEW_FOLDER SCENARIO SECONDS SEED BUILD OLD_BUILD [NODE_OPTION...]
 """
@@ -19,9 +20,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import judge
-from cluster import AGENT, CLIENTS, GATEWAYS, RESTORED, STANDBY, Cluster, address, say
+from cluster import CLIENTS, GATEWAYS, RESTORED, STANDBY, Cluster, address, say
 
-HERE = Path(__file__).resolve().parent
 folder, scenario, seconds, rng = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3]), random.Random(sys.argv[2] + sys.argv[4])
 new, old = Path(sys.argv[5]), Path(sys.argv[6])
 SERVES_SECONDS = 45
@@ -35,24 +35,6 @@ done: Counter[str] = Counter()
 def nap(low: float, high: float) -> None: time.sleep(rng.uniform(low, high))
 def others(*some: int) -> list[int]: return [k for k in cluster.nodes if k not in some]
 def another(*some: int) -> int: return rng.choice(others(*some))
-
-
-def worker(name: str, jobs: str, build: Path = new, role: str = "client", at: int = 0, **environment: str) -> None:
-    environment |= {"LHSTORE_TLS": cluster.certificate(role)[1]} if cluster.tls else {}
-    common = [address(at) if at else cluster.addresses, AGENT, folder, name]
-    if "python" in name:
-        command = [sys.executable, HERE / "worker.py", *common, ",".join(GATEWAYS.values())]
-    else:
-        command = [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED",
-                   f"-XX:{'ArchiveClassesAtExit' if name == 'define' else 'SharedArchiveFile'}={folder}/{build.name}.jsa",
-                   "-cp", f"{build}/client/lhstore-client-all.jar:{build}/workers.jar", "TableWorker" if build == new else "Worker", *common]
-    cluster.spawn(name, command + jobs.split(), environment | {"PYTHONPATH": f"{build}/python"})
-
-
-def finish(*names: str) -> None:
-    for name in names:
-        assert cluster.processes[name].wait(150) == 0, name
-        del cluster.processes[name]
 
 
 def serves(when: str) -> None:
@@ -327,8 +309,9 @@ def storm(_: int) -> None:
             done["short faults of storms"] += 1
 
 
-def crash_standby(_: int) -> None: crash(STANDBY)
-def cut_standby(k: int) -> None: cut([STANDBY], others(k))
+def disturb_standby(k: int) -> None:
+    cut([STANDBY], others(k))
+    crash(STANDBY)
 
 
 def back_up(k: int) -> None:
@@ -359,18 +342,17 @@ def promote_and_restore() -> None:
 
 LINKS = [pause, isolate, unplug, deafen, mute, halve, cut_pair, lose_answers, lose_packets, wake_isolated, depose_oracle, depose_control]
 CLIENT_SIDE = [kill_agent, kill_gateway, kill_gateway, kill_workers, pause_agent, pause_gateway, pause_worker]
-RESTARTS = [crash, crash_two, crash_all, crash_oracle, terminate, empty_disk, old_disk, drain]
 DOUBLES = [restart_beside_dead, second_failure_own, second_failure_old, second_failure_empty, second_wakes, empty_beside_benched, power_loss]
 SMALL = ["--memory", "512MiB", "--set", "bulk-percent=90", "--set", "early-split-bytes=512KiB"]
 # Nodes, replicas, TLS, nodes' options, and the faults that take turns with the quick ones.
 SCENARIOS: dict[str, tuple[int, int, bool, list[str], list[Fault]]] = {
-    "plain": (5, 3, False, [*SMALL, "--set", "hot-reads-per-second=4"], RESTARTS),
-    "tls": (4, 3, True, ["--memory", "1536MiB", "--loops", "2"], RESTARTS),
+    "plain": (5, 3, False, [*SMALL, "--set", "hot-reads-per-second=4", "--set", "erase-millis=90000"], [crash_two, crash_oracle, old_disk, drain]),
+    "tls": (4, 3, True, ["--memory", "1536MiB", "--loops", "2"], [crash_all, terminate, empty_disk, drain]),
     "double": (5, 3, False, SMALL, DOUBLES),
     "overload": (3, 3, False, [*SMALL, "--set", "request-limit=1000"], [flood]),
     "storms": (3, 3, False, SMALL, [storm]),
-    "five": (5, 5, False, SMALL, [two_empty_disks, crash_two, old_disk, restart_beside_dead]),
-    "copies": (3, 3, False, SMALL, [back_up, back_up, crash_standby, cut_standby]),
+    "five": (5, 5, False, SMALL, [two_empty_disks, restart_beside_dead]),
+    "copies": (3, 3, False, SMALL, [back_up, back_up, disturb_standby]),
     "upgrade": (5, 3, False, SMALL, [crash, crash_two, empty_disk, old_disk, drain]),
 }
 decks: dict[int, list[Fault]] = {}
@@ -390,9 +372,10 @@ def inflict(faults: list[Fault]) -> None:
 def one_round() -> None:
     inflict(main_faults)
     serves("")
-    with flooded():
-        inflict(LINKS)
-    serves("")
+    if main_faults is not DOUBLES:
+        with flooded():
+            inflict(LINKS)
+        serves("")
     inflict(CLIENT_SIDE)
 
 
@@ -449,7 +432,7 @@ def run() -> None:
     if first == old:
         upgrade()
     end = time.monotonic() + seconds
-    while time.monotonic() < end:
+    while time.monotonic() < end or (first == new and decks[id(main_faults)]):
         one_round()
     if scenario == "copies":
         promote_and_restore()
@@ -476,6 +459,7 @@ cluster, failed = Cluster(folder, new, count, tls, options + sys.argv[7:]), Fals
 # Nodes that keep restarting would spend most of their time in the optimizing compiler.
 if scenario != "overload" and not os.environ.get("FULL_JIT"):
     cluster.node_environment["LHSTORE_JAVA_OPTS"] = "-XX:TieredStopAtLevel=1"
+worker, finish = cluster.start_worker, cluster.finish
 signal.signal(signal.SIGTERM, signal.default_int_handler)
 try:
     for stage in run, close:
