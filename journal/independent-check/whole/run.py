@@ -268,6 +268,31 @@ def power_loss(k: int) -> None:
     cluster.healthy()
 
 
+def two_bad_disks(k: int) -> None:
+    """Each is empty or old, and the third replica lags. Their buckets must wait, and serve again once the true disks are back."""
+    both = {k: rng.random() < 0.6, (second := another(k)): rng.random() < 0.6}
+    say("  old copies:", both)
+    cluster.healthy()
+    for node in filter(both.get, both):
+        copy_disk(node)
+    nap(4, 5)
+    with cluster.cut([behind := another(k, second)], others(behind)):
+        nap(1.5, 2.5)
+        cluster.kill(*both)
+    for node, old_copy in both.items():
+        cluster.data(node).rename(folder / f"true{node}")
+        cluster.data(node).mkdir()
+        swap_disk(node, old_copy)
+    cluster.start(*both)
+    nap(12, 14)
+    cluster.kill(*both)
+    for node in both:
+        (folder / f"true{node}").rename(folder / f"copy{node}")
+        swap_disk(node, True)
+    cluster.start(*both)
+    cluster.healthy()
+
+
 def two_empty_disks(k: int) -> None:
     """For five replicas."""
     cluster.healthy()
@@ -342,7 +367,7 @@ def promote_and_restore() -> None:
 
 LINKS = [pause, isolate, unplug, deafen, mute, halve, cut_pair, lose_answers, lose_packets, wake_isolated, depose_oracle, depose_control]
 CLIENT_SIDE = [kill_agent, kill_gateway, kill_gateway, kill_workers, pause_agent, pause_gateway, pause_worker]
-DOUBLES = [restart_beside_dead, second_failure_own, second_failure_old, second_failure_empty, second_wakes, empty_beside_benched, power_loss]
+DOUBLES = [restart_beside_dead, second_failure_own, second_failure_old, second_failure_empty, second_wakes, empty_beside_benched, two_bad_disks, power_loss]
 SMALL = ["--memory", "512MiB", "--set", "bulk-percent=90", "--set", "early-split-bytes=512KiB"]
 # Nodes, replicas, TLS, nodes' options, and the faults that take turns with the quick ones.
 SCENARIOS: dict[str, tuple[int, int, bool, list[str], list[Fault]]] = {
