@@ -74,15 +74,15 @@ It saw no wrong answer. It did not try S3, systemd, `demo`, or replacing a runni
 | what stopped or misled it | change |
 |---|---|
 | The TLS example lacked `init`, so its `status` failed. | It has that line, and says that a node runs on each machine. |
-| `init` with one address said "3 replicas need as many storage nodes, but there are 1", though three were running. It uses only the nodes that it is given, whereas one address is enough for other commands. | Both pages name three. The message was left. |
-| A renewed `node` certificate silently lost its host names, which Prometheus and browsers check. | The step says to repeat `--hosts`. |
+| `init` with one address said "3 replicas need as many storage nodes, but there are 1", though three were running. It uses only the nodes that it is given, whereas one address is enough for other commands. | Both pages name three, and [the message says why](bugs/init-counts-only-named-nodes.md). |
+| A renewed `node` certificate silently lost its host names, which Prometheus and browsers check. | [It keeps them.](bugs/renewal-drops-hosts.md) |
 | `restore --check` of a URL failed without a cluster. | The backup page says so. |
 | Python's `observers.define` was refused with the `client` certificate. | A comment in the example. |
 | The tables page dropped `pages` before its Java and Python examples used it. | The drop moved to its own section. |
 | The first `status` has "file", "split pointer" and "scrub", and a killed node showed as "no answer". | The tutorial links to the glossary, which has that state. |
 | `WAITING` in `top --clients` was said to count throttled work, but also counts waits for locks. | Corrected. |
 
-These were left: without `--tls`, `status` takes 30 s to say that the nodes use TLS. `cluster up` prints a removed node's address too. `status --table` says "1 keys".
+`cluster up` [printed a removed node's address](bugs/cluster-up-names-removed-node.md), and `status --table` [said "1 keys"](bugs/status-says-1-keys.md). Without `--tls`, `status` still [takes 30 s](bugs/missing-tls-is-told-late.md) to say that the nodes use TLS.
 
 **Against the text before the rewrite.** The same model compared the users' pages with ee9e101f, apart from the modelling guide, the performance page and the known issues. No setting or upgrade step was lost.
 

@@ -12,6 +12,6 @@ They did that with notifications too, and a node that was busy with those report
 
 **Fix.** Python queues for a mark as for a user's key. The samples count a mark, a notice or a trigger for the row that it is about. Java's messages name that row.
 
-**What it leaves.** `locks` and `slow` show a mark as they show a notice: under the reserved row, with the user's row inside the column.
+`locks`, `slow` and a recovery's report [followed later](reports-print-internal-keys.md).
 
 **Tests.** Python's `test_a_deletion_of_an_empty_row_takes_a_turn_after_a_conflict`, `RowSampleTest` and `MovingInTest.aConflictOfTwoDeletionsNamesTheirRow`.

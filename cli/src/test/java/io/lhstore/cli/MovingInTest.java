@@ -197,6 +197,25 @@ class MovingInTest {
     }
 
     @Test
+    void locksAndSlowNameAMarkByItsRow() {
+        Table table = store.admin().tables().create("stalled");
+        try (Transaction held = store.begin()) {
+            held.deleteRow(table, "emptied");
+            Crashes.stallAtLocks(held, () -> {
+                var waiting = CompletableFuture.runAsync(() -> store.transact(tx -> tx.deleteRow(table, "emptied")));
+                String shown = "\\[stalled] emptied +\\[whole row]";
+                assertThat(cli.run("locks", tls).ok()).containsPattern(shown).doesNotContain("lhnote");
+                String slow;
+                do {
+                    slow = cli.run("slow", "--limit=1000", tls).ok();
+                } while (!slow.contains("[stalled]") && !waiting.isDone());
+                assertThat(slow).containsPattern(shown).doesNotContain("lhnote");
+                return true;
+            });
+        }
+    }
+
+    @Test
     void aRowsMarksShowNowhere() {
         store.observers().define("everything", "");
         long since = store.timestamp();

@@ -114,7 +114,11 @@ class OperatorCommandsTest {
         await(now -> now.get("healthy").asBoolean() && now.get("nodes").size() == 3);
 
         cli.run("cluster", "down", "--dir", "d").ok();
-        cli.run("cluster", "up", "--dir", "d").ok();
+        assertThat(cli.run("cluster", "up", "--dir", "d").ok())
+                .doesNotContain(status.at("/nodes/0/address").asText())
+                .contains(
+                        status.at("/nodes/1/address").asText(),
+                        status.at("/nodes/2/address").asText());
         assertThat(cli.run("get", "kept").ok()).isEqualTo("1\n");
     }
 

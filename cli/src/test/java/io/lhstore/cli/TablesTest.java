@@ -373,7 +373,7 @@ class TablesTest {
         mistyped.join().fails(2, "no table named tpyed");
         unlimited.join().fails(2, "--row-prefix");
         assertThat(changes.join().ok()).isEqualTo(Files.readString(file));
-        assertThat(status.join().ok()).contains("typed: 1 keys").containsPattern("tables .*imported");
+        assertThat(status.join().ok()).contains("typed: 1 key,").containsPattern("tables .*imported");
         assertThat(list.join().ok()).contains("{\"name\":\"imported\",\"id\":\"" + TableIds.text(copy.id()));
 
         quietly(

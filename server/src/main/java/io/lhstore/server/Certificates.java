@@ -11,6 +11,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -22,6 +23,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -58,6 +60,9 @@ public final class Certificates {
     private static final Rights MONITOR = new Rights("monitor", List.of(), List.of());
 
     private static final String AUTHORITY_KEY_FILE = "ca.key";
+    /** The authority's copy of the nodes' latest certificate, from which a renewal takes the host names. */
+    private static final String NODE_COPY_FILE = "node.crt";
+
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(30 * 365);
     /** Another machine's clock may be behind. */
     private static final Duration BACKDATING = Duration.ofDays(1);
@@ -73,7 +78,8 @@ public final class Certificates {
     /**
      * Issues the folders that are missing, and never replaces one. To renew a certificate, move its folder away.
      *
-     * @param hosts names and addresses of the nodes, which only browsers and other HTTP clients check
+     * @param hosts names and addresses of the nodes, which only browsers and other HTTP clients check. With none, a
+     *     renewal keeps the earlier ones, if the authority has a record of them
      * @return the folders that were made
      * @throws IllegalArgumentException if there is nothing to make, or the earlier authority is gone
      */
@@ -100,7 +106,11 @@ public final class Certificates {
             }
             Certificates issuer = issuer(authorityFolder);
             for (Role role : missing) {
-                made.add(issuer.issue(folder.resolve(role.toString()), role, role.subject(), hosts, validity));
+                Path own = folder.resolve(role.toString());
+                made.add(
+                        role == Role.NODE
+                                ? issuer.issueForNodes(own, authorityFolder.resolve(NODE_COPY_FILE), hosts, validity)
+                                : issuer.issue(own, role, role.subject(), List.of(), validity));
             }
             if (!Files.exists(monitor)) {
                 made.add(issuer.issue(monitor, Role.CLIENT, Subjects.of(MONITOR), List.of(), validity));
@@ -138,8 +148,7 @@ public final class Certificates {
      * @throws IllegalArgumentException unless it is a client's or an administrator's
      */
     public static BigInteger serialNumber(Path path) {
-        X509CertificateHolder certificate = issuing(() ->
-                read(Files.isDirectory(path) ? path.resolve(Tls.CERTIFICATE_FILE) : path, X509CertificateHolder.class));
+        X509CertificateHolder certificate = issuing(() -> read(fileOf(path), X509CertificateHolder.class));
         ExtendedKeyUsage purposes = ExtendedKeyUsage.fromExtensions(certificate.getExtensions());
         if (purposes == null || purposes.hasKeyPurposeId(KeyPurposeId.id_kp_serverAuth)) {
             throw new IllegalArgumentException(
@@ -149,10 +158,25 @@ public final class Certificates {
         return certificate.getSerialNumber();
     }
 
+    /** The names and addresses that the certificate in that file or folder is valid for. Only a node's has any. */
+    public static List<String> hosts(Path path) {
+        Collection<List<?>> names = issuing(() -> certificate(fileOf(path)).getSubjectAlternativeNames());
+        return names == null
+                ? List.of()
+                : names.stream().map(name -> String.valueOf(name.get(1))).toList();
+    }
+
+    private static Path fileOf(Path path) {
+        return Files.isDirectory(path) ? path.resolve(Tls.CERTIFICATE_FILE) : path;
+    }
+
+    private static X509Certificate certificate(Path file) throws GeneralSecurityException, IOException {
+        return new JcaX509CertificateConverter().getCertificate(read(file, X509CertificateHolder.class));
+    }
+
     private static Certificates issuer(Path folder) throws GeneralSecurityException, IOException {
         return new Certificates(
-                new JcaX509CertificateConverter()
-                        .getCertificate(read(folder.resolve(Tls.AUTHORITY_FILE), X509CertificateHolder.class)),
+                certificate(folder.resolve(Tls.AUTHORITY_FILE)),
                 new JcaPEMKeyConverter().getPrivateKey(read(folder.resolve(AUTHORITY_KEY_FILE), PrivateKeyInfo.class)));
     }
 
@@ -180,6 +204,21 @@ public final class Certificates {
         createPrivate(folder);
         write(folder.resolve(AUTHORITY_KEY_FILE), new JcaPKCS8Generator(keys.getPrivate(), null));
         write(folder.resolve(Tls.AUTHORITY_FILE), sign(certificate, keys.getPrivate()));
+        return folder;
+    }
+
+    private Path issueForNodes(Path folder, Path copy, List<String> hosts, Duration validity)
+            throws GeneralSecurityException, IOException, OperatorCreationException {
+        issue(
+                folder,
+                Role.NODE,
+                Role.NODE.subject(),
+                hosts.isEmpty() && Files.exists(copy) ? hosts(copy) : hosts,
+                validity);
+        // An authority that is kept offline may be on a read-only medium.
+        if (Files.isWritable(copy.resolveSibling("."))) {
+            Files.copy(folder.resolve(Tls.CERTIFICATE_FILE), copy, StandardCopyOption.REPLACE_EXISTING);
+        }
         return folder;
     }
 

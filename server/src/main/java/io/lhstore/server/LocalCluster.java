@@ -3,6 +3,7 @@ package io.lhstore.server;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Status;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.server.NodeProcess.Launch;
 import io.lhstore.server.os.LoopCores;
@@ -341,6 +342,18 @@ public final class LocalCluster implements AutoCloseable {
     /** The advertised addresses, with commas. */
     public String addresses() {
         return String.join(",", plan().nodes().stream().map(Launch::advertise).toList());
+    }
+
+    /** As {@link #addresses}, without the removed nodes. It asks the cluster, since such a node may not know yet. */
+    public String memberAddresses() {
+        try (Store store = builder().timeout(SERVE_PATIENCE).connect()) {
+            List<String> members = store.admin().status().nodes().stream()
+                    .map(Status.Node::address)
+                    .toList();
+            return String.join(
+                    ",",
+                    nodes().mapToObj(this::address).filter(members::contains).toList());
+        }
     }
 
     public String address(int node) {

@@ -6,6 +6,7 @@ import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.FileOptions;
+import io.lhstore.cli.shared.ShownKey;
 import io.lhstore.cli.shared.Table;
 import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
@@ -114,9 +115,9 @@ public final class AdminCommands {
                     lock.start(),
                     lock.bucket(),
                     lock.node(),
-                    row.apply(lock.key()),
-                    lock.key().column(),
-                    row.apply(lock.primary()),
+                    row.apply(ShownKey.of(lock.key()).subject()),
+                    ShownKey.of(lock.key()).column(),
+                    row.apply(ShownKey.of(lock.primary()).subject()),
                     lock.owner(),
                     lock.host()));
             table.print();

@@ -52,7 +52,7 @@ public final class CertsCommand implements Runnable {
             names = "--hosts",
             split = ",",
             paramLabel = "HOST",
-            description = "The nodes' names. Only browsers and Prometheus check them.")
+            description = "The nodes' names. Only browsers and Prometheus check them. Default: those of the last time.")
     List<String> hosts = new ArrayList<>();
 
     @Option(names = "--days", paramLabel = "N", description = "How long they are valid. Default: 1825.")
@@ -106,8 +106,12 @@ public final class CertsCommand implements Runnable {
             }
         }
         if (rights == null || !Files.exists(folder)) {
-            Certificates.create(folder, hosts, Duration.ofDays(days))
-                    .forEach(made -> System.out.println("made " + made));
+            for (Path made : Certificates.create(folder, hosts, Duration.ofDays(days))) {
+                System.out.println("made " + made);
+                if (made.endsWith("node")) {
+                    System.out.println("  for the hosts " + String.join(", ", Certificates.hosts(made)));
+                }
+            }
         }
         if (rights != null) {
             Path made = Certificates.createClient(folder, rights, Duration.ofDays(days));

@@ -103,7 +103,7 @@ public final class ClusterCommand {
                 options.loops(loops);
             }
             cluster.up(options);
-            return "the cluster is serving. To use it:\n  export LHSTORE_CLUSTER=" + cluster.addresses()
+            return "the cluster is serving. To use it:\n  export LHSTORE_CLUSTER=" + cluster.memberAddresses()
                     + cluster.tlsFolder("admin")
                             .map(files -> " LHSTORE_TLS=" + files)
                             .orElse("");

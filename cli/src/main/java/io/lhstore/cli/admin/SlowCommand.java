@@ -2,6 +2,7 @@ package io.lhstore.cli.admin;
 
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.ShownKey;
 import io.lhstore.cli.shared.Table;
 import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
@@ -41,8 +42,8 @@ public final class SlowCommand extends AdminCommand {
                 slow.start(),
                 slow.slowest().step(),
                 slow.slowest().duration().toMillis() + " ms",
-                row.apply(slow.slowest().key()),
-                slow.slowest().key().column(),
+                row.apply(ShownKey.of(slow.slowest().key()).subject()),
+                ShownKey.of(slow.slowest().key()).column(),
                 slow.slowest().cause()));
         table.print();
         return Exit.DONE;

@@ -67,10 +67,11 @@ public final class StatusCommand extends AdminCommand {
             printSummary(status);
             if (size != null) {
                 System.out.printf(
-                        "table     %s: %s%,d keys, %s in each replica%s%n%n",
+                        "table     %s: %s%,d %s, %s in each replica%s%n%n",
                         table,
                         size.share() < 1 ? "about " : "",
                         size.keys(),
+                        size.keys() == 1 ? "key" : "keys",
                         Table.size(size.bytes()),
                         size.share() < 1 ? ", by a sample of %.2g%% of the rows".formatted(100 * size.share()) : "");
             }

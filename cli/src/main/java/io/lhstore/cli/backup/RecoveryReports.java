@@ -1,5 +1,6 @@
 package io.lhstore.cli.backup;
 
+import io.lhstore.cli.shared.ShownKey;
 import io.lhstore.cli.shared.Table;
 import io.lhstore.cli.text.Escapes;
 import io.lhstore.client.Key;
@@ -115,8 +116,10 @@ public final class RecoveryReports {
         return ids.isEmpty() ? "-" : ids.stream().sorted().map(String::valueOf).collect(Collectors.joining(","));
     }
 
-    static String text(Key key) {
-        return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(key.column()) + ")"
+    public static String text(Key stored) {
+        ShownKey shown = ShownKey.of(stored);
+        Key key = shown.subject();
+        return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(shown.column()) + ")"
                 + (key.tableId() == TableIds.DEFAULT ? "" : " in table " + TableIds.text(key.tableId()));
     }
 

@@ -48,7 +48,7 @@ public final class Genesis {
         int processes = NodeLoad.onePerProcess(storage.stream()).size();
         require(
                 processes >= parameters.getReplicas(),
-                "%d replicas need as many storage nodes, but there are %d"
+                "%d replicas need as many storage nodes, but init was given %d. It uses only the nodes whose addresses it is given, so name them all"
                         .formatted(parameters.getReplicas(), processes));
         if (parameters.getInitialBuckets() == 0) {
             parameters.setInitialBuckets(Splitter.enoughToSpread(storage.size(), Settings.DEFAULTS));

@@ -65,7 +65,8 @@ class GenesisTest {
 
     @Test
     void refusesClustersThatCannotWork() {
-        assertThatThrownBy(() -> layout(init(2, 3, 1))).hasMessageContaining("3 replicas need as many storage nodes");
+        assertThatThrownBy(() -> layout(init(2, 3, 1)))
+                .hasMessageContainingAll("3 replicas need as many storage nodes", "was given 2", "name them all");
         assertThatThrownBy(() -> layout(init(3, 0, 1))).hasMessageContaining("number of replicas");
         assertThatThrownBy(() -> layout(init(3, 3, -1))).hasMessageContaining("at most 16777216 buckets");
         AdminRequest.Init.Builder twice = init(3, 3, 1);
