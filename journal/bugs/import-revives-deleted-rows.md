@@ -16,8 +16,12 @@
 
 A sweep spares what is written after its sender took a timestamp. So the import takes a short hold of its own, under which the control group begins no deletion in that table.
 A whole import could still run between that timestamp and the order's arrival. The order therefore names a version of the table from before its timestamp. If an import's hold was in that version or a later one, or the leader can't tell, the sender takes a new timestamp.
-An order of 0.6.0 names none, and is refused for a minute after an import.
-If the import's hold is released, or ends in a pause of ten minutes, the import looks for deletions that began meanwhile, every 10 s and at its end. It then fails, and names the one to repeat.
+A try that was only overtaken by another job keeps its timestamp. At first every try took a new one, which `OvertakenSweepTest` caught: the deletion then took what was written while it waited.
+
+An order of 0.6.0 names no version, but can only be for the default table. So the cluster stores one timestamp, `imported_before`, which the control group's leader takes once that table's last import hold is gone. It refuses such an order if its timestamp is lower.
+
+The import's hold may be released, or end in a pause of ten minutes. So each of its commits locks its keys, takes its timestamp, and only then asks whether the hold is still there.
+If so, any later deletion has a higher timestamp, and takes those keys. If not, the import holds again and looks for deletions that began meanwhile. If there is one, it rolls back and stops.
 
 | option that lost | why |
 |---|---|
@@ -26,15 +30,21 @@ If the import's hold is released, or ends in a pause of ten minutes, the import 
 | Look for sweeps before each batch, and refuse none | One can begin between the look and the commit. |
 | Look after each commit, and delete again | The keys show meanwhile, and stay if the import dies. |
 | The deletion's sender looks for imports | A whole import fits between its look and its order. |
+| Look for a lost hold every 10 s, and name the deletion to repeat | It was the first fix. An import that was killed before its next look told nobody. |
+| Ask for the hold once the keys are locked, and then take the timestamp | A deletion's timestamp fits between the two. |
+| Refuse 0.6.0's deletions for a minute after an import | It was the first fix. An order can be later than that, and a new leader knew of no import. |
+| Refuse them after every election | They would fail in clusters that never import. |
+| Store when the last import began | A deletion may take its timestamp in the middle of one. |
 | Let `deleteRow` go without a mark during an upgrade | The import could not tell, and holds don't record a feature level. |
 
 **Costs.** With TLS the import needs the admin certificate. `deleteRow` takes two of a transaction's keys, writes even if the row is empty, and is committed by its client. A killed import keeps deletions by prefix out for up to ten minutes. Each running import takes one of the 100 holds.
+Each of its commits asks the control group once, and keeps its locks until that answers, through an election too. The times below are from before that question was added.
 On three nodes of a crowded machine, 100,000 keys in 10,000 rows took 2.3, 1.8 and 2.0 s plainly, and 4.2, 3.7 and 3.6 s with the hold, in turns. The code without marks was not timed beside it.
 While a Python loop deleted those same rows without a pause, the conflicts stretched the import to 43 s. None of 6,281 deleted rows came back, and all 37,190 other keys arrived.
 
 **A wrong guess.** A Java transaction's scan was thought to show its own triggers, and so the marks too. It never did, since both are deletions. They only made `count` count on the client, and it now ignores them.
 
-**Tests.** `MovingInTest`, `LateSweepOrderTest`, `OldNodesTest`, `RowsContract`, `RightsTest` and Python's `test_tables.py`. No random seed writes marks.
+**Tests.** `MovingInTest`, `LateSweepOrderTest`, `OvertakenSweepTest`, `OldNodesTest`, `RowsContract`, `RightsTest` and Python's `test_tables.py`. No random seed writes marks.
 
 **Checked by a model that didn't write it,** on real processes, once each. It found [two flaws of the marks](row-marks-take-no-turns.md), and [one in the manual's steps](migration-holds-too-early.md).
 
@@ -48,12 +58,8 @@ While a Python loop deleted those same rows without a pause, the conflicts stret
 | A killed importer, and 11 kills of nodes | Deletions by prefix were refused for 641 s, by a look every 50 s or so. |
 | Erasure within 40 s | The rows' names were in no file once all holds were released. A backup's hold keeps them as it keeps those of deleted keys. |
 
-Not tried: the gateway, a full disk, a small heap, many splits during the import, and random seeds with marks.
+That check came before the question in each commit and `imported_before`. Not tried: the gateway, a full disk, a small heap, many splits during the import, and random seeds with marks.
 
-**What it leaves.** The first two are known issues, with tests in `MovingInTest` and `LateSweepOrderTest`.
-To close the first, each of the import's commits would have to ask the control group between taking its timestamp and committing.
-To close the second, the cluster would have to store when each table's last import ended, or refuse 0.6.0's deletions after every election.
+The model that wrote those two tried them once on three nodes. It released the hold halfway through 100,000 keys, and deleted their prefix with 0.6.0's command. The import stopped with exit code 2, its repetition left all keys out, and none came back.
 
-- An import that has lost its hold, and is then killed before its next look, doesn't name the deletion, and nor does its resumption.
-- A deletion of 0.6.0 spares an import's keys if its order is overtaken by the import's end, and is then delayed for a minute or by a change of the control group's leader.
-- A rewind takes no mark back, so the row stays left out, as a key does that was deleted by its name.
+**What it leaves.** A rewind takes no mark back, so the row stays left out, as a key does that was deleted by its name.

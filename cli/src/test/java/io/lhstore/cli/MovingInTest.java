@@ -16,8 +16,8 @@ import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.SweepGuard;
 import io.lhstore.client.admin.Sweeps;
+import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.testing.Crashes;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.ImportHolds;
 import io.lhstore.server.LocalCluster;
@@ -29,8 +29,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -256,31 +258,63 @@ class MovingInTest {
         importHolds().forEach(store.admin().holds()::release);
         store.admin().sweeps().start(Sweep.Task.delete().table(table));
 
-        assertThatThrownBy(guard::close).hasMessageContaining("run that deletion again");
+        assertThatThrownBy(guard::close).hasMessageContaining("began while the hold");
         assertThat(importHolds()).isEmpty();
     }
 
-    @KnownIssue("the keys that were deleted")
+    @Test
     void anImportThatLosesItsHoldAndIsKilledBringsNoKeyBack() {
         Table table = held("killed");
-        Key key = table.key("site/page");
-        // It is never closed, as the import is killed after this commit.
+        // It is never closed, as the import is killed after these commits.
         SweepGuard guard = store.admin().sweeps().guard(table, store.timestamp());
-        AtomicInteger attempts = new AtomicInteger();
-        store.transact(tx -> {
-            if (guard.swept(List.of(key)).isEmpty()) {
-                tx.put(key, "dumped".getBytes(UTF_8));
-            }
-            if (attempts.incrementAndGet() == 1) {
-                importHolds().forEach(store.admin().holds()::release);
-                store.admin().sweeps().run(Sweep.Task.delete().table(table));
-            }
-            return true;
-        });
+        try (Transaction first = importing(guard, table.key("site/page"));
+                Transaction second = importing(guard, table.key("site/other"))) {
+            importHolds().forEach(store.admin().holds()::release);
+            store.admin().sweeps().run(Sweep.Task.delete().table(table));
+
+            assertThatThrownBy(first::commit)
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("no key back");
+            // The first has taken the hold again.
+            assertThatThrownBy(second::commit)
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("no key back");
+        }
 
         importInto(table, line("site/page", "", "dumped")).ok();
 
         assertThat(contents(table)).as("the keys that were deleted").isEmpty();
+        importHolds().forEach(store.admin().holds()::release);
+    }
+
+    @Test
+    void aDeletionThatBeginsJustAfterACommitsCheckTakesItsKeys() {
+        Table table = held("checked");
+        Sweeps sweeps = store.admin().sweeps();
+        AtomicLong id = new AtomicLong();
+        try (Transaction tx = importing(sweeps.guard(table, store.timestamp()), table.key("site/page"))) {
+            ((BlockingTransaction) tx).checkAtCommit(() -> {
+                importHolds().forEach(store.admin().holds()::release);
+                id.set(sweeps.start(Sweep.Task.delete().table(table)).id());
+            });
+            tx.commit();
+        }
+
+        assertThat(sweeps.await(id.get(), _ -> {}).keys()).isEqualTo(1);
+        assertThat(contents(table)).isEmpty();
+    }
+
+    @Test
+    void anImportThatLosesItsHoldGoesOnIfNothingWasDeleted() {
+        Table table = held("unharmed");
+        try (SweepGuard guard = store.admin().sweeps().guard(table, store.timestamp());
+                Transaction tx = importing(guard, table.key("site/page"))) {
+            importHolds().forEach(store.admin().holds()::release);
+            tx.commit();
+            assertThat(importHolds()).hasSize(1);
+        }
+
+        assertThat(contents(table)).containsOnlyKeys(table.key("site/page"));
     }
 
     @Test
@@ -299,8 +333,8 @@ class MovingInTest {
                 System.currentTimeMillis() - Duration.ofDays(2).toMillis());
         try (SweepGuard early = sweeps.guard(table, longAgo);
                 SweepGuard late = sweeps.guard(table, store.timestamp())) {
-            assertThat(early.swept(List.of(old, table.key("row", "new")))).containsOnly(old);
-            assertThat(late.swept(List.of(old))).isEmpty();
+            assertThat(swept(early, List.of(old, table.key("row", "new")))).containsOnly(old);
+            assertThat(swept(late, List.of(old))).isEmpty();
         }
     }
 
@@ -317,11 +351,11 @@ class MovingInTest {
         sweeps.run(Sweep.Task.rewind(before).table(table));
 
         try (SweepGuard guard = sweeps.guard(table, before)) {
-            assertThatThrownBy(() -> guard.swept(dump)).hasMessageContaining("can't be known whether sweep");
+            assertThatThrownBy(() -> swept(guard, dump)).hasMessageContaining("can't be known whether sweep");
         }
         sweeps.run(deletion);
         try (SweepGuard guard = sweeps.guard(table, before)) {
-            assertThat(guard.swept(dump)).containsOnly(dump.getFirst());
+            assertThat(swept(guard, dump)).containsOnly(dump.getFirst());
         }
     }
 
@@ -393,6 +427,17 @@ class MovingInTest {
             assertThatThrownBy(() -> now.changedSince(now.timestamp() + 1, asked))
                     .isInstanceOf(IllegalArgumentException.class);
         }
+    }
+
+    private static Set<Key> swept(SweepGuard guard, List<Key> keys) {
+        return store.transact(tx -> guard.swept(tx, keys));
+    }
+
+    private static Transaction importing(SweepGuard guard, Key key) {
+        Transaction tx = store.begin();
+        assertThat(guard.swept(tx, List.of(key))).isEmpty();
+        tx.put(key, "dumped".getBytes(UTF_8));
+        return tx;
     }
 
     private static List<String> importHolds() {

@@ -67,6 +67,16 @@ class OvertakenSweepTest {
         assertThat(node.bounds).containsOnly(Timestamps.ofMillis(1));
     }
 
+    @Test
+    void aTryThatAnImportHasOvertakenIsFollowedByOneWithANewTimestamp() {
+        StandIn node = new StandIn(Duration.ZERO);
+        node.importedBefore = Timestamps.ofMillis(2);
+        try (Store store = Store.builder().addresses(listen(node)).connect()) {
+            store.admin().sweeps().start(Sweep.Task.delete().rowPrefix("site"));
+        }
+        assertThat(node.bounds).hasSize(2).contains(Timestamps.ofMillis(1));
+    }
+
     private String listen(StandIn node) {
         return address(new ServerBootstrap()
                 .group(loop)
@@ -91,6 +101,8 @@ class OvertakenSweepTest {
     private static final class StandIn extends SimpleChannelInboundHandler<Frame> {
         private final Duration busy;
         private final Set<Long> bounds = ConcurrentHashMap.newKeySet();
+        private volatile long importedBefore;
+        private long importMillis;
         private long round = 1;
         private long firstTry;
         private int lateTries;
@@ -115,7 +127,7 @@ class OvertakenSweepTest {
                 reply.addResponses(Response.newBuilder()
                         .setId(request.getId())
                         .setCode(Response.Code.OK)
-                        .setTimestamp(Timestamps.ofMillis(round))
+                        .setTimestamp(Timestamps.ofMillis(round + importMillis))
                         .addJobs(newestAfter(request.getAdmin().getJob()))
                         .setTable(Table.newBuilder()
                                 .setVersion(1)
@@ -136,6 +148,10 @@ class OvertakenSweepTest {
             ClusterJob.Builder job = ClusterJob.newBuilder().setState(ClusterJob.State.DONE);
             if (order.hasSubmit()) {
                 bounds.add(order.getSubmit().getSweep().getWrittenBefore());
+                if (order.getSubmit().getSweep().getWrittenBefore() < importedBefore) {
+                    importMillis = Timestamps.millis(importedBefore);
+                    return job.setId(round).setRound(round);
+                }
                 if (round++ == 1) {
                     firstTry = System.nanoTime();
                 }

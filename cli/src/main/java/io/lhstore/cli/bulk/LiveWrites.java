@@ -48,7 +48,7 @@ public final class LiveWrites implements AutoCloseable {
             Map<Key, Long> changed = transaction.changedSince(hold.timestamp(), keys);
             changed.values().removeIf(own::contains);
             keys.removeAll(changed.keySet());
-            keys.removeAll(sweeps.swept(keys));
+            keys.removeAll(sweeps.swept(transaction, keys));
             keys.removeAll(transaction.inRowsDeletedSince(hold.timestamp(), keys));
         } catch (SnapshotTooOldException e) {
             throw new SnapshotTooOldException("what has changed since the hold " + hold.name()

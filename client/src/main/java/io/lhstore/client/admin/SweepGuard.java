@@ -5,8 +5,10 @@ import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Table;
+import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
+import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.ImportHolds;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -51,6 +53,11 @@ public final class SweepGuard implements AutoCloseable {
     /** The ids of the sweeps that were recorded before it could keep any out. */
     private final Set<Long> earlier;
 
+    private final Runnable check = this::checkHold;
+
+    /** The timestamp of the hold under which it last found no new deletion. A hold that it takes again has another. */
+    private volatile long heldAt;
+
     private List<Taking> takings;
     private long renewedAt = System.nanoTime();
 
@@ -60,7 +67,7 @@ public final class SweepGuard implements AutoCloseable {
         this.table = table.id();
         this.since = since;
         name = ImportHolds.prefix(this.table) + UUID.randomUUID();
-        hold();
+        heldAt = hold().timestamp();
         try {
             takings = look();
         } catch (SnapshotTooOldException unknown) {
@@ -71,11 +78,13 @@ public final class SweepGuard implements AutoCloseable {
     }
 
     /**
-     * Those of the keys that a sweep would have deleted. Call it in each transaction that writes the others.
+     * Those of the keys that a sweep would have deleted. Call it in each transaction that writes the others. That
+     * transaction's commit then asks the control group, and throws as {@link #close} does rather than bring a key back.
      *
      * @throws RefusedException if that can't be known of one of them, or as {@link #close} does
      */
-    public Set<Key> swept(Collection<Key> keys) {
+    public Set<Key> swept(Transaction transaction, Collection<Key> keys) {
+        ((BlockingTransaction) transaction).checkAtCommit(check);
         List<Taking> known = takings();
         Set<Key> swept = new HashSet<>();
         for (Key key : keys) {
@@ -93,6 +102,13 @@ public final class SweepGuard implements AutoCloseable {
         return swept;
     }
 
+    /** If the hold outlasts the choice of a commit's timestamp, each deletion that is yet to begin has a higher one. */
+    private void checkHold() {
+        if (holds.list().stream().noneMatch(hold -> hold.name().equals(name) && hold.timestamp() == heldAt)) {
+            renew();
+        }
+    }
+
     private synchronized List<Taking> takings() {
         if (System.nanoTime() - renewedAt >= RENEWAL.toNanos()) {
             renew();
@@ -103,24 +119,27 @@ public final class SweepGuard implements AutoCloseable {
     /** It holds before it looks, so that a deletion is either refused or seen, even if the last hold has ended meanwhile. */
     private synchronized void renew() {
         long began = System.nanoTime();
+        Holds.Hold held;
         try {
-            holds.renew(name, LIFE);
+            held = holds.renew(name, LIFE);
         } catch (RefusedException ended) {
-            hold();
+            held = hold();
         }
         List<Taking> now = look();
         for (Taking taking : now) {
             if (Deletions.does(taking.job, SweepTask.Action.DELETE) && !earlier.contains(taking.job.getId())) {
-                throw new RefusedException(describe(taking.job) + " began while the hold " + name + " was released or"
-                        + " had ended, so keys that it was to delete may have been imported: run that deletion again");
+                throw new RefusedException(
+                        describe(taking.job) + " began while the hold " + name + " was released or"
+                                + " had ended, so the import has stopped. It brought no key back: run it again when that sweep is done");
             }
         }
         takings = now;
+        heldAt = held.timestamp();
         renewedAt = began;
     }
 
-    private void hold() {
-        holds.keepDeletions(name, cluster.timestamp(), LIFE);
+    private Holds.Hold hold() {
+        return holds.keepDeletions(name, cluster.timestamp(), LIFE);
     }
 
     private List<Taking> look() {

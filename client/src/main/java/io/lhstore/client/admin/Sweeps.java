@@ -82,17 +82,17 @@ public final class Sweeps {
                 ? narrowed(task.wire, cluster.confirmedLayout())
                 : task.wire;
         long command = new SecureRandom().nextLong();
+        JobOrder.Builder submit = submission(wanted, command);
         boolean replaces = SweepPlans.isRule(wanted);
         List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
         Runnable overtaken = jobs.patience();
         while (true) {
             List<ClusterJob> rivals = running(all, other -> SweepPlans.areRivals(other, wanted));
+            boolean isOutdated = false;
             if (replaces || rivals.isEmpty()) {
-                all = jobs.order(submission(wanted, command)
-                        .setRound(all.stream()
-                                .mapToLong(ClusterJob::getRound)
-                                .max()
-                                .orElse(0)));
+                all = jobs.order(submit.setRound(newestRound(all)));
+                // No other job came first, so an import may have.
+                isOutdated = newestRound(all) == submit.getRound();
                 rivals = running(all, other -> SweepPlans.areRivals(other, wanted));
             }
             Optional<ClusterJob> found = Stream.concat(
@@ -105,6 +105,9 @@ public final class Sweeps {
                 return Sweep.of(found.get());
             }
             overtaken.run();
+            if (isOutdated) {
+                submit = submission(wanted, command);
+            }
             if (!replaces && !rivals.isEmpty()) {
                 rivals.forEach(this::stop);
                 all = jobs.order(JobOrder.newBuilder());
@@ -135,6 +138,10 @@ public final class Sweeps {
                 .setTask(task)
                 .setWrittenBefore(SweepPlans.countsFromOrder(task) ? cluster.timestamp() : 0);
         return order;
+    }
+
+    private static long newestRound(List<ClusterJob> all) {
+        return all.stream().mapToLong(ClusterJob::getRound).max().orElse(0);
     }
 
     /** To the observer's own table and columns. */

@@ -73,6 +73,7 @@ public final class BlockingTransaction implements Transaction {
     /** Made beforehand, since the first use of a lambda takes more stack than a caller that unwinds may have. */
     private final Consumer<Engine> closing;
 
+    private @Nullable Runnable check;
     private volatile long start;
     private volatile long committed;
     private volatile boolean ended;
@@ -468,7 +469,7 @@ public final class BlockingTransaction implements Transaction {
     public long commit() {
         seal();
         try {
-            committed = awaitCommit();
+            committed = check == null ? awaitCommit() : awaitCheckedCommit(check);
             return committed;
         } catch (RuntimeException e) {
             failure = e;
@@ -482,6 +483,44 @@ public final class BlockingTransaction implements Transaction {
             throw cutShort(commit.dueAt);
         }
         return commit.result();
+    }
+
+    /**
+     * The committing thread runs the check once the keys are locked and the commit timestamp is chosen. So what it finds
+     * has not happened yet comes after the commit. If it throws, so does the commit, which is rolled back.
+     */
+    public void checkAtCommit(Runnable check) {
+        checkOpen();
+        Runnable earlier = this.check;
+        this.check = earlier == null || earlier.equals(check)
+                ? check
+                : () -> {
+                    earlier.run();
+                    check.run();
+                };
+    }
+
+    private long awaitCheckedCommit(Runnable check) {
+        CompletableFuture<Void> chosen = new CompletableFuture<>();
+        CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+        CompletableFuture<Long> result = session.submit(engine -> txn.commit(
+                writes,
+                commit -> commit.runIf(() -> {
+                    chosen.complete(null);
+                    return verdict;
+                })));
+        boolean passed = false;
+        try {
+            joinCommit(CompletableFuture.anyOf(chosen, result));
+            if (chosen.isDone()) {
+                check.run();
+                passed = true;
+            }
+        } finally {
+            boolean decided = passed;
+            session.post(engine -> verdict.complete(decided));
+        }
+        return joinCommit(result);
     }
 
     /** For a commit whose engine has stopped for good. Without a handle, it has sent nothing. */

@@ -75,7 +75,7 @@ public final class Controller {
 
     private final Holdups holdups;
     private final SlowNodes slowNodes;
-    private final Reconfiguration reconfiguration;
+    final Reconfiguration reconfiguration;
     final ObserverCatalog catalog;
     private final TableCatalog tables;
     final Holds holds;

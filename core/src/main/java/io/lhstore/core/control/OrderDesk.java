@@ -53,7 +53,7 @@ final class OrderDesk {
         receipts = new Receipts(layout, archives);
         answers = new OrderAnswers(controller.roster, tenure::confirm);
         ages = new KnownAges(layout, tenure);
-        imports = new ImportGate(layout, controller.holds);
+        imports = new ImportGate(layout, controller.holds, controller.reconfiguration, tenure);
     }
 
     Moment moment() {
@@ -122,7 +122,7 @@ final class OrderDesk {
     }
 
     void tick(long now) {
-        imports.watch(now);
+        imports.tick();
         takeAcknowledgements(now);
         if (answers.isAnyHeld()) {
             controller.reviewBarrier();
@@ -154,8 +154,7 @@ final class OrderDesk {
 
     private Response.Builder carryOut(AdminRequest order) {
         if (order.hasJob()) {
-            Response.Builder stopped =
-                    imports.stop(order.getJob(), tenure.context().now());
+            Response.Builder stopped = imports.stop(order.getJob());
             return stopped != null ? stopped : Receipts.answer(controller.jobs.grant(order.getJob()));
         } else if (order.getFeed().hasCreate() && controller.jobs.isStandby()) {
             return Receipts.answer("this cluster is a standby: create the feed at its source");

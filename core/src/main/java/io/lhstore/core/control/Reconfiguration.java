@@ -96,6 +96,12 @@ final class Reconfiguration {
         }
     }
 
+    void setImportedBefore(long timestamp) {
+        if (parameters.getImportedBefore() != timestamp) {
+            parameters = parameters.toBuilder().setImportedBefore(timestamp).build();
+        }
+    }
+
     void countDown(long now) {
         long left = parameters.getMaintenanceMillis();
         if (left > 0 && now - countedAt >= Math.min(left, Countdown.stepMillis(now))) {

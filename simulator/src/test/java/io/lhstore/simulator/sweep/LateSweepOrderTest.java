@@ -3,7 +3,6 @@ package io.lhstore.simulator.sweep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.ImportHolds;
@@ -102,19 +101,50 @@ class LateSweepOrderTest extends SweepScript {
 
         assertThatThrownBy(() -> order(late)).hasStackTraceContaining("only just ended");
 
-        seconds(61);
-        end(submit(task(Action.DELETE)));
+        seconds(1);
+        assertThat(order(deletion().clearMadeAfter())).hasSize(1).allSatisfy(this::end);
         assertThat(values(LATER)).containsOnly(ABSENT);
     }
 
-    @KnownIssue("the imported keys")
+    @Test
     void norDoesThatOfAnEarlierReleaseAMinuteLater() {
         assertSparesNoImportedKey(() -> seconds(61));
     }
 
-    @KnownIssue("the imported keys")
+    @Test
     void norDoesThatOfAnEarlierReleaseUnderANewLeader() {
         assertSparesNoImportedKey(this::changeLeader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneThatWasOrderedInTheMiddleOfAnImportThatDied(boolean withNewLeader) {
+        start(3, 2);
+        holdForImport(timestamp(), 20_000);
+        JobOrder.Builder late = deletion().clearMadeAfter();
+        store("imported", LATER);
+        if (withNewLeader) {
+            changeLeader();
+        }
+        seconds(90);
+
+        assertIsRefusedUntilRepeated(late);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlierReleasesDeletionOutlastsAChangeOfLeader(boolean afterAnImport) {
+        start(3, 2);
+        if (afterAnImport) {
+            importWhole();
+            seconds(1);
+        }
+        store("bad", EARLIER);
+        JobOrder.Builder late = deletion().clearMadeAfter();
+        changeLeader();
+
+        assertThat(order(late)).hasSize(1).allSatisfy(this::end);
+        assertThat(values(EARLIER)).containsOnly(ABSENT);
     }
 
     private void assertSparesNoImportedKey(Runnable delay) {
@@ -123,10 +153,16 @@ class LateSweepOrderTest extends SweepScript {
         importWhole();
         delay.run();
 
-        List<ClusterJob> begun = order(late);
-        begun.forEach(this::end);
+        assertIsRefusedUntilRepeated(late);
+    }
 
-        assertThat(values(LATER)).as("the imported keys").containsOnly(begun.isEmpty() ? "imported" : ABSENT);
+    private void assertIsRefusedUntilRepeated(JobOrder.Builder late) {
+        assertThatThrownBy(() -> order(late)).hasStackTraceContaining("nothing was deleted");
+        assertThat(order(JobOrder.newBuilder())).isEmpty();
+        assertThat(values(LATER)).containsOnly("imported");
+
+        assertThat(order(deletion().clearMadeAfter())).hasSize(1).allSatisfy(this::end);
+        assertThat(values(LATER)).containsOnly(ABSENT);
     }
 
     private void changeLeader() {
