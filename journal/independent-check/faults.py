@@ -242,6 +242,12 @@ def wipe_two(k):
     shutil.rmtree(data(k))
     (folder / "copy").rename(data(k))
     start(k)
+    # A restarted disk beside an empty one waits for the operator's word, as the restart rule says.
+    deadline = time.monotonic() + 120
+    while not (status := json.loads(cli("status", "--json", check=False) or "{}")).get("healthy") and time.monotonic() < deadline:
+        if "came back empty while" in str(status.get("problems")):
+            say(cli("node", "trust", "--all"))
+            break
 
 
 def old_disk(k):

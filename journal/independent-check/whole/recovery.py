@@ -73,7 +73,7 @@ cluster.node_environment["LHSTORE_JAVA_OPTS"] = "-XX:TieredStopAtLevel=1"
 signal.signal(signal.SIGTERM, signal.default_int_handler)
 try:
     cluster.start(*cluster.nodes)
-    cluster.cli("init", "--buckets", 20, "--retention", f"{judge.RETENTION_SECONDS}s")
+    cluster.cli("init", "--timeout", "2m", "--buckets", 20, "--retention", f"{judge.RETENTION_SECONDS}s")
     cluster.start_helper("agent")
     cluster.cli("table", "create", "hashed")
     cluster.cli("table", "create", "sorted", "--ordered")

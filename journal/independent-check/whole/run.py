@@ -429,7 +429,7 @@ def run() -> None:
     first = old if scenario == "upgrade" else new
     cluster.builds = dict.fromkeys(cluster.nodes, first)
     cluster.start(*cluster.nodes)
-    cluster.cli("init", "--buckets", 2, "--replicas", replicas, "--bucket-size", "1MiB", "--retention", f"{judge.RETENTION_SECONDS}s", build=first)
+    cluster.cli("init", "--timeout", "2m", "--buckets", 2, "--replicas", replicas, "--bucket-size", "1MiB", "--retention", f"{judge.RETENTION_SECONDS}s", build=first)
     cluster.start_helper("agent", first)
     for name in GATEWAYS:
         cluster.start_helper(name)
