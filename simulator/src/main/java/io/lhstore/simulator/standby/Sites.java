@@ -276,6 +276,7 @@ public final class Sites {
                 .flatMap(List::stream)
                 .map(ObserverDefinition::getName)
                 .collect(Collectors.toSet());
+        Violation.unless(snapshots.containsKey(kept), () -> "the standby never asked for the snapshot " + kept);
         Set<ByteString> listed = new HashSet<>(snapshots.getOrDefault(kept, Set.of()));
         listed.removeIf(notice -> !observers.contains(Notices.observer(notice)));
         Violation.unless(

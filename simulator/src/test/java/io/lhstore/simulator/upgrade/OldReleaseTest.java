@@ -3,6 +3,7 @@ package io.lhstore.simulator.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.CodedOutputStream;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
@@ -13,6 +14,7 @@ import io.lhstore.protocol.wire.AskBacklog;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.script.Script;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -36,9 +38,14 @@ class OldReleaseTest extends Script {
     @Test
     void anImportInOnePhaseIsRefusedAndWritesNothing() throws IOException {
         start(3, 1);
+        ByteString.Output entries = ByteString.newOutput();
+        CodedOutputStream page = CodedOutputStream.newInstance(entries);
+        page.writeBytesNoTag(Recorded.encode("row/"));
+        page.writeStringNoTag("imported");
+        page.flush();
         ByteString.Output putPage = ByteString.newOutput();
         CodedOutputStream field = CodedOutputStream.newInstance(putPage);
-        field.writeBytes(230, ByteString.EMPTY);
+        field.writeBytes(230, BytesValue.of(entries.toByteString()).toByteString());
         field.flush();
 
         Response answer = await(ask(leader(0), request("row/", timestamp()).mergeFrom(putPage.toByteString())));
