@@ -780,3 +780,23 @@ The old limit was not put back: the floor's own p99 in that run, 195 ms, was abo
 
 The reader made these changes itself, so they have had no second one. `ImportFaultsTest` became a case of `OldReleaseTest`, which demands that 0.5.0's import is refused and writes nothing.
 `StandbyFaultsTest` and `RightsTest` lost their lines about that request. Two tests each of `ReserveTest`, `SweepFaultsTest` and `LostNodesIssuesTest` share their steps.
+
+### A last reading
+
+By a model that had written none of these. It read the changes, and did not run the old forms.
+
+| test | verdict |
+|---|---|
+| `OldReleaseTest`, in place of `ImportFaultsTest` | **It was weaker:** its page was empty, so "writes nothing" could not fail. It has the old test's key and value again, and passes. The answer is `UNSUPPORTED` for `CONFLICT`, by design. No client of 0.6.0 sends that request, so `StandbyFaultsTest` and `RightsTest` lose nothing. |
+| `Sites.compareNotices` | Leaving out the notices of a later observer is right, and the standby must not have those either. **But it had become weaker in passing:** a promotion to a snapshot that was never asked for passed, if nothing was pending. That fails again. |
+| `Disaster.strike` | **It strikes less,** rightly: not if the only node left has a flipped bit in its log, and so may lose its disk too. No check changed. How many strikes that costs was not counted. |
+| `Rescuer.showDoubts` | **It excuses one refusal,** and only with a retention time under a second. The second snapshot is judged as before, and `OpenSnapshotsTest` keeps the bug as an expected failure. |
+| `RestartedPairTest`, `TwinFaultsTest`, `PermitsTest` | Stricter: each keeps its old case, and gains one. |
+| The independent check's `standby()` | **It asks for less,** and only until a thread's first read succeeds. The manual says that a standby serves no keys during its first copy. From then on a refusal or an older snapshot counts as before. |
+| The independent check's `wipe_two` | **It asks for less:** one `node trust --all`, where `status` asks for it. It kills two nodes together and empties one, for which the promises say "waits for an operator". The word comes only once the other's real disk is back, and the record is judged as before. |
+| `ReserveTest`, `SweepFaultsTest`, `LostNodesIssuesTest` | As strict: the same assertions and times. `ReserveTest` now picks its leader after the writes. |
+| `FeedReader`, `ValueCodecTest` | Stricter, as the last reader says. |
+| `HasteTest` | One expectation is reversed with the design: earlier acknowledgements hurry too. |
+| `MovingInTest`, a scan beside its own triggers, deleted | It was of a bug that never was. `aRowsMarksShowNowhere` still scans beside internal keys. |
+
+The reader's own changes have had no second one: the two above, `TablesTest`'s "1 key", and added assertions in `OperatorCommandsTest` and `GenesisTest`.
