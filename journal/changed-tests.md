@@ -794,9 +794,11 @@ By a model that had written none of these. It read the changes, and did not run 
 | `RestartedPairTest`, `TwinFaultsTest`, `PermitsTest` | Stricter: each keeps its old case, and gains one. |
 | The independent check's `standby()` | **It asks for less,** and only until a thread's first read succeeds. The manual says that a standby serves no keys during its first copy. From then on a refusal or an older snapshot counts as before. |
 | The independent check's `wipe_two` | **It asks for less:** one `node trust --all`, where `status` asks for it. It kills two nodes together and empties one, for which the promises say "waits for an operator". The word comes only once the other's real disk is back, and the record is judged as before. |
+| `MovingInTest`, `LateSweepOrderTest`: three expected failures that now pass | Stricter: they demand a refusal, where either a refusal or a whole deletion would have done. The table must still end empty, and a repeated deletion must work after 1 s, not 61. One other case follows a changed message. |
+| `OvertakenSweepTest` | As strict. The case that had failed is unchanged, and passes. |
 | `ReserveTest`, `SweepFaultsTest`, `LostNodesIssuesTest` | As strict: the same assertions and times. `ReserveTest` now picks its leader after the writes. |
 | `FeedReader`, `ValueCodecTest` | Stricter, as the last reader says. |
 | `HasteTest` | One expectation is reversed with the design: earlier acknowledgements hurry too. |
 | `MovingInTest`, a scan beside its own triggers, deleted | It was of a bug that never was. `aRowsMarksShowNowhere` still scans beside internal keys. |
 
-The reader's own changes have had no second one: the two above, `TablesTest`'s "1 key", and added assertions in `OperatorCommandsTest` and `GenesisTest`.
+The reader's own changes have had no second one: those to `OldReleaseTest` and `Sites`, `TablesTest`'s "1 key", and added assertions in `OperatorCommandsTest` and `GenesisTest`.
