@@ -6,21 +6,171 @@ Their processors differ by up to two times. There was no TLS, and the data fitte
 **The limit** is the [floor](../docs/internals/benchmarks.md#the-full-load): a bare program with a commit's messages, bytes and syncs, run on the same machines. We count its best gap between writes for each percentile.
 It is a measured program and no proof, so the true limit may be lower. It has no conflicts, and can't move work off a starved machine.
 
+The first four sections are of 0.7.0's final commit path, and took 606 core-hours. Those from [The full load](#the-full-load) on are older.
+
 ## The full load on 0.7.0
 
-*On the final commit path, does the whole scenario pass beside the floor? How much of a hot row's round is the machines' own, and how much comes with the load?* One machine of 32 cores carries a tenth of the rate, and its packets and wake-ups are cheap.
-The simulator has no hand-overs between threads. The scenario itself fixes the size: 600 loops and 2,000 clients, on the same 75 machines as before.
+*On the final commit path, does the whole scenario pass beside the floor?* One machine of 32 cores carries a tenth of the rate, and its packets and wake-ups are cheap.
+The scenario itself fixes the size: 600 loops and 2,000 clients, on 75 machines of the same sizes as before.
 
-*How many commits does a core carry with three loops, and so how many machines does a million need?* Fifteen loops cost over twice the CPU, so that is a short second run on 20 of those storage machines.
+**It carried the load with no wrong answer, and again did not pass.** One run, at 09e4e7b6. None of 360 million checks was wrong, and no request needed a third forward. The clients woke 301 splits stale, and 7,641 more buckets split under the load.
 
-*Which hand-over makes an urgent decision take 25 ms under load, and 6 on the same machines at rest? Do the rests between turns cause it?* On one machine, with the gaps forced on, 99% of the calls were urgent at every step, so no mark is lost.
-What remains is the cost of packets and wake-ups, which one machine lacks. It takes 8 + 8 machines, the fewest on which we have seen the gap act, for two minutes with a probe at each thread.
+| | measured | asked | the run before |
+|---|--:|--:|--:|
+| Commits a second for ten minutes; then for one | 149,946; 194,517 | 150,000; 195,000 | 149,986; 194,274 |
+| p50/p99, faults included | **122/651** | p99 of 344 | 136/1,221 |
+| The floor's | 59/172 | | 89/195 |
+| p99 from 5 s after the wake, the oracle's death and the lost machine | 598, 586, 733 | 344 | |
+| Failed or dropped in the ten minutes; in the one | **135; 1,376** | 0 | 1,039; 1,175 |
+| The longest transaction, s | **31** | 3 | 32 |
+| µs a commit in nodes, agents and workers | 879, 117, 358 | | 920, 143, 412 |
+
+The hosts differed, so **the two runs don't show a gain.** As a multiple of the floor's, p50 went from 1.5 to 2.1, and p99 from 6.3 to 3.8. The closed loop of 24,000, early in the run, did only 96,110 a second, and we did not find out why.
+
+The rows for commits and machines below are from the 145 s before the first fault.
+
+| | half | 90% | 99% | last | the limit: half, 99% |
+|---|--:|--:|--:|--:|--:|
+| **A commit** | **117** | 227 | **606** | 10,551 | **59, 172** |
+| Its start | 10 | 30 | 129 | 668 | 8.7, 28 |
+| Its three reads | 22 | 53 | 164 | 1,020 | 8.9, 43 |
+| Its five locks | 46 | 85 | 196 | 1,054 | 20, 86 |
+| Its decision | 32 | 61 | 150 | 478 | 13, 52 |
+| Its wait for a permit | 0 | 0 | 0 | 575 | |
+| **A workers' machine's** own p99 | 301 | 561 | | 1,069 | 238, with a gap of 4 ms |
+| **A storage machine's** mean read, from arrival to answer | 3.6 | 5.2 | | 8.9 | |
+| Its lock | 20 | 23 | | 29 | |
+| **Seconds until a workers' machine** found the cluster set up | 34 | 34 | | 34 | not counted |
+| Had loaded its part of 8 million pages | 36 | 37 | | 43 | not counted |
+| Had audited its commits | 26 | 28 | | 38 | not counted |
+
+| of the median machine's cores | storage | its floor | workers | their floor |
+|---|--:|--:|--:|--:|
+| Computing | 27% | 6% | 25% | 3% |
+| Sending and waking, in the kernel | 18% | 18% | 24% | 19% |
+| Calling or awaiting the disk | 17% | 5% | 0 | 0 |
+| Taken by its host | 8% | 10% | 9% | 11% |
+| Idle, waiting for messages | 25% | 62% | 38% | 67% |
+
+The floor's columns are of its turns with a gap of 4 ms. Its six turns had 69/249 and 59/1,188 with 2 ms, 67/193 and 53/285 with 4 ms, and 81/195 and 75/124 with 8 ms.
+A storage machine's 15 loops synced 6,100 times a second, which is 1.6 times a commit. Their log threads took 0.8 cores, and waited for one 1.4 at a time.
+
+| who was last | cause | evidence |
+|---|---|---|
+| The slowest 1% | Slower machines, on the workers' side | 90% of their extra time was on three of the thirty, whose hosts took 2 to 3 of their 6 cores. No storage machine had over 3%. The median workers' machine kept the limit; all but the worst one together did not, with 494. |
+| Those of over 3 s, as far as we saw, and both failures whose errors were printed | Waiting for others | The hottest score needs 11.4 commits a second, and a row could take 11.7. On one machine its transactions took 9 to 14 s for minutes. They reached the timeout after the machine was lost. |
+| After the oracle's death | It can't be seen | The next minute had 130/717, and 88% of the extra time was on four workers' machines. |
+| After the lost machine | It can hardly be seen | The next minute had 128/598. |
+
+Between 5 and 12 of the 40 storage machines were set aside at a time, with 91,000 hand-overs.
+
+## Twenty storage machines
+
+*How many commits does a core carry with three loops, and so how many machines does a million need?* Fifteen loops cost over twice the CPU, so this is a short second run on half of those storage machines.
+
+**Half of the machines carried more, and sooner.** Turns of 12 s, with 500 billion scores as at a million, so that no queue at a hot row outlasts its turn. Nothing failed, and none of 95 million checks was wrong. The closed loop of 40,000 did 275,461 a second.
+
+| offered | p50/p99 | the floor's | busy cores of a storage machine, and of a workers' |
+|--:|---|---|--:|
+| 1,000 | 31/88 | | |
+| 150,000 | 75/420, 91/340, 107/606 | 72/557, 51/147, 51/181 | 3.7, 2.5 |
+| 200,000 | 123/471 | | |
+| 250,000 | 112/449 | | 4.6, 3.1 |
+
+## A hot row's round
+
+The user's description has hot rows, and gives them no rate. That the hottest score is in one transaction of 13,100 follows from our own choice of two billion scores with a skew of 0.6. We left that as it is.
+
+*How much of a round is the machines' own, and how much comes with the load?* The simulator has no hand-overs between threads. So each workers' machine of the lab now keeps one transaction of a crawl's shape in one row's queue. These are means.
+
+| | commits a second | a round | its reads | its locks and commit timestamp | the rest: the function, and handing on | the holder's decision |
+|---|--:|--:|--:|--:|--:|--:|
+| Twenty machines, at 1,000 a second | 47 | 21 | 4.5 | 13 | 4 | 5.6 |
+| At 150,000 | 15.7 | 64 | 19 | 33 | 11 | 25 |
+| At 200,000; at 250,000 | 10.7; 12.5 | 93; 80 | 25; 21 | 47; 39 | 21; 21 | 35; 26 |
+| The full load | **11.7** | 85 | 22 | 42 | 21 | 27 |
+| Its median workers' machine, and its slowest | | | 18; 60 | 38; 74 | | 22; 65 |
+
+**Three quarters of the round come with the load.** A round is eight one-way trips in a row, and waits for the slowest of three reads and of five locks. The next turn is granted before the decision is durable, so the decision overlaps the next round.
+
+*Which hand-over makes an urgent decision take 25 ms under load, and 6 on the same machines at rest? Do the rests between turns cause it?* On one machine, with the gaps forced on, 99% of the calls were urgent at every step.
+What remains is the cost of packets and wake-ups, which one machine lacks. It takes 8 + 8 machines, the fewest on which we have seen the gap act, for two minutes with [a probe at each thread](urgent-calls-probes.patch).
+
+**No one of them does.** That was at 50,000 a second, switched every 10 s, four times each. The parts are of the calls that we could match across clocks.
+
+| the median urgent decision | as it is | no rests between turns or syncs | no gap between writes |
+|---|--:|--:|--:|
+| From the client to its agent, and back | 0.6 | 1.0 | 1.1 |
+| From the agent to the node's socket thread, and back | 3.3 | 4.1 | 5.8 |
+| From that thread to the loop, and back | 1.1 | 0.7 | 1.8 |
+| In the leader's loop | 0.3 | 0.3 | 0.5 |
+| To a follower's loop and back | 5.6 | 4.5 | 8.1 |
+| In the follower, with its sync | 0.8 | 0.6 | 0.7 |
+| **The whole,** and its 90% | **12.5,** 20 | 11.1, 21 | 16.7, 28 |
+| A lock's whole, and its 90% | 14.4, 34 | 12.2, 27 | 17.0, 29 |
+| The row's commits a second | 17 | 23 | 19 |
+
+Most is on the two ways between machines, which other packets slow: without the gap, urgent calls took a third longer. The mean of the slowest of five locks was 28, twice the median lock.
+Without rests the row gained, but we did not time the other transactions then, and [shorter waits lost](full-load.md#half) on larger clusters. So the rests stay.
+
+### What was changed
+
+A follower's answer for earlier entries used up the mark that made its next answer urgent. The one that the holder waited for then took the gap. This is in the simulator, with 12 nodes whose waits were forced to their longest, a round trip of 3 ms, and three seeds:
+
+| | a round beside 4,100 other commits a second |
+|---|---|
+| As it was | 27.0, 27.0, 27.0 |
+| Only the answer for the urgent entry is urgent | 24.5, 24.9, 25.1 |
+| **Answers are urgent up to that one** | **24.8, 24.3, 24.5** |
+| As it was, and an urgent frame hurries the next sync however late | 26.7, 26.7, 27.5: left out |
+
+The full load ran with the second. The probes then showed that 7% of decisions still took the gap, which we put down to the next holder's read making a later entry urgent. Hence the third. Neither was timed by itself on real machines.
+
+**Wrong guesses.** That the gaps made the round: in the simulator, with gaps and no rests, it was 17.5 ms beside the crowd and 17.0 alone. That handing on was slow: at rest it is under 4 ms.
+And that our own machine could time any of this: beside other work, an urgent decision took 34 ms there.
+
+**Not built.** The row's leader could read for the next holder and coordinate its commit. A round would then visit the holder's machine once and not three times, and a starved one would cost a third as much. `HotRowsTest` has that cost as a known issue.
 
 ## A million on 0.7.0
 
 *Now that a starved machine no longer rations everybody, is a million a second committed for three minutes, with a closing audit? If not, what is the highest rate, and what stops it?* The last try stopped at 620,000, and no smaller cluster has shown that cause at its full strength.
 Twenty storage machines kept 12,500 a second each, which would make 80. But that figure fell by a fifth from 20 machines to 48, and we expect as much again, which makes 125. So it is the last try's shape, which is also the most that we can have: 128 + 117 machines of 8 cores.
 We expect the hottest policy to fail, since it needs 21 commits a second.
+
+**No. Its peak was 857,000 for 11 s, and offered a million it collapsed.** One run, at 0305c742, with three loops, 30 million pages and 500 billion scores, and no fault but dying workers.
+The audit finished. None of 378 million checks was wrong, and 20,670 unknown outcomes were settled. One request was refused a third forward.
+
+| in this order | committed a second | p50/p99 | lost |
+|---|--:|--:|---|
+| A closed loop of 240,000, for 11 s | **857,034** | 229/987 | None |
+| The floor, offered a million for 8 s, with gaps of 8 and 16 ms | 633,000; 587,000 | 340/7,242; 242/9,175 | The rest were dropped |
+| Offered 600,000 for 8 s | 589,693 | 330/3,113 | 16,216 dropped |
+| Offered a million: the first 18 s | 744,754 | 844/7,733 | |
+| **All 180 s** | **360,928** | 1,196/29,753 | 9.5 million failed, and 104 million dropped |
+
+| from 45 to 85 s | half | 90% | 99% | last |
+|---|--:|--:|--:|--:|
+| A commit | 1,761 | 10,813 | 29,622 | 78,643 |
+| Its wait for a permit | 454 | 2,037 | 4,025 | 12,029 |
+| Its reads; its locks | 82; 197 | 5,717; 1,406 | 24,984; 18,876 | 29,992; 29,954 |
+| A storage machine's mean lock | 91 | 834 | 2,525 | 2,573 |
+
+The median storage machine spent 34% of its cores computing, 22% in the kernel and 6% on the disk, lost 6% to its host, and idled 28%. For the workers' it was 30%, 21%, 0, 9% and 38%.
+
+**What stops it** is two things.
+
+1. **These machines can't carry a million.** At the peak, hosts took over two cores from a fifth of the machines, and 29 of the 128 were set aside. A handshake took 6.9 ms. The floor, which can't move work off a starved machine, did less than the store.
+2. **The overload then [fed itself](bugs/overload-of-a-large-cluster-lasts.md).** Some nodes reached `request-limit`, and refused a billion requests. **That is worse than the last try,** which kept 620,000. It came before [lone rations](lone-rations.md) and on other hosts, and we don't know which made the difference.
+
+We had expected only the hottest policy to fail, and its part can't be seen among so many failures. **It was a mistake to offer the million first:** a lower rate, and then a surge, would have shown what lasts. So the highest lasting rate of this cluster is unknown.
+Another run would have taken nearly all of the remaining budget, so the fix that followed has not been run at this size.
+
+## What stands in the way of 0.7.0
+
+1. **Legs.** The floor itself takes 59 ms at the user's size, and the store twice that.
+2. **Starved workers' machines** decide p99. The client and agent compute nine times as much as the floor.
+3. **One row takes about 12 commits a second** under load, and a million needs 21.
+4. **Overload of hundreds of loops** does not keep the peak.
 
 ## The full load
 
@@ -161,7 +311,7 @@ One run each of `bin/lab one-bad-node` and `copies`, with seven nodes of three c
 They still work with 10,000 clients, in the simulator. With [the earlier options](relay-tree.md#measured) and `--rate 50 --seconds 0.2 --rounds 2`, the second round committed 153,000 a second. Nothing failed, none of 218,039 reads was wrong, and the oracle's leader was 25% busy.
 At `--rate 250` two rounds of 0.1 s ran with no failure, and then the simulator's heap of 36 GiB was full, so their reads were not checked. That run used to fit in 25 GiB. We did not look for what has grown.
 
-## What stands in the way
+## What stood in the way then
 
 1. **Legs.** A commit has about twelve one-way trips, and the floor itself takes 89 ms for them at full size. Only fewer legs or fewer packets change that.
 2. **The workers' CPU.** They use ten times the floor's for computing, so a machine that loses half of its cores falls behind, and one in thirty decides p99.
