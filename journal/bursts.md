@@ -67,6 +67,26 @@ Three conditions keep it from doing harm. They were reasoned, not timed.
 
 With both, whole runs had a p99 of 48, 73 and 38 ms, against 73, 60 and 45. So neither shows in a whole run by itself. [The release's figures](costs-0.7.0.md) have all changes together.
 
+## What a tester tried
+
+A model that did not write the code ran one node of 2 GiB with one replica, on two cores of a crowded machine, at a raised priority. One replica shows nothing about elections.
+
+| trial | result |
+|---|---|
+| The load ends, or the loop gives up its core | Levels and cores came back within about a second. No other thread inherited a low level. |
+| The cores stop being tight while the loop keeps its own | **[Drains stayed at nice 15 for good](bugs/drains-keep-the-level-of-bursts.md).** Fixed. |
+| The collector's log | **Without class unloading, G1 answers the metaspace's threshold with a full collection.** Each start had two, of 30 to 128 ms, and more classes would have brought the next one under load. The threshold is now 128 MB, of which a node used 55, and starts have none. No test checks that. |
+| Four busy shell loops arrive during a confined drain, nine times | The drain had its level back after 0.3 to 0.6 s. The longest safepoint took 59 ms. |
+| An import of 4 million small keys, in 27 s | Its drains were in the gaps for 20 s, and no write stalled. |
+| `crawl` in a closed loop | Writes stalled for 142 ms in all, in five minutes of one run. Beside a backup or after a restart, the work counted as steady for a minute and more. |
+| A backup beside `crawl` at 9,000 a second | **It stayed in the gaps.** Bulk work is held to a fifth of the time, which `Steadiness` does not take for steady. |
+| The same at 12,000, with its threads let out by hand every other 8 s | 2.8, 1.9 and 0.04 MiB a second in the gaps, against 4.1, 1.7 and 0.6. The load was seconds behind and shared its cores with a build, so this is only a hint. |
+| Five workloads in turn | The code cache held 40.1 MB after one round and 41.7 after two, of 242. |
+| `bin/train` | A node starts from its cache with `-XX:AOTMode=on`, which refuses one that does not fit. |
+| `FullDiskTest` on 400 MB | All eight pass. |
+
+`BurstsTest` fails without the placement, and without the first fix. Not tried: three nodes, filling a new node, and a restart within the process.
+
 ## What is left
 
 - The compilers, when a node first takes a rare path, and for its first half minute. With a closed loop of 25 s and then 25 s at 18,000 a second or more as its only warm-up, a cluster stayed behind for another 12 to 47 s, in four runs of six.
