@@ -802,3 +802,6 @@ By a model that had written none of these. It read the changes, and did not run 
 | `MovingInTest`, a scan beside its own triggers, deleted | It was of a bug that never was. `aRowsMarksShowNowhere` still scans beside internal keys. |
 
 The reader's own changes have had no second one: those to `OldReleaseTest` and `Sites`, `TablesTest`'s "1 key", and added assertions in `OperatorCommandsTest` and `GenesisTest`.
+
+Another model that wrote none of them also read `MovingInTest`, `LateSweepOrderTest` and `OvertakenSweepTest`, ran them, and agrees. It planted two bugs.
+With a commit's check that accepts a hold which was taken again, one case of `MovingInTest` failed. With `imported_before` set to 0 at an import's end, five of `LateSweepOrderTest` did.

@@ -62,4 +62,18 @@ That check came before the question in each commit and `imported_before`. Not tr
 
 The model that wrote those two tried them once on three nodes. It released the hold halfway through 100,000 keys, and deleted their prefix with 0.6.0's command. The import stopped with exit code 2, its repetition left all keys out, and none came back.
 
+**A second model that didn't write them** read those two, and found no flaw. It tried these on real processes, without TLS, once each:
+
+| tried | result |
+|---|---|
+| An importer was paused while `locks` showed its locks. Then its hold was released, and its prefix deleted. It woke during 0.6.0's deletion, and in another run after this release's. | It stopped with exit code 2, and no key was left. |
+| The same, but it was killed, once for each release's deletion | No key or lock was left. Its repetition left all 100,000 keys out. |
+| The same pause for 15 s, with no deletion | All 100,000 keys arrived. |
+| Nodes were killed in turn, at least one of them during the import | All 200,000 keys arrived. |
+| A deletion, a rewind, and setting and dropping an expiry rule, by both releases' commands | They worked after an import, a restore, a promotion, and a recovery from two lost nodes of three. They also worked with two of three nodes upgraded, and after the upgrade and an import. |
+| A killed importer's hold, through that promotion and that recovery | The promoted standby had none. The recovered cluster kept it, and took 0.6.0's deletion once it was released. |
+| Expiry rules of both releases, after imports and restarts | They deleted their 40 keys. |
+
+Not tried on real processes: an order that arrives late, a hold that ends by itself, and clusters whose clocks differ.
+
 **What it leaves.** A rewind takes no mark back, so the row stays left out, as a key does that was deleted by its name.
