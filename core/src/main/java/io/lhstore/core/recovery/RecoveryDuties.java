@@ -12,6 +12,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -48,6 +49,10 @@ public final class RecoveryDuties {
     private final Function<Lineage, @Nullable String> adopt;
 
     private RecoveryPlan plan = RecoveryPlan.getDefaultInstance();
+
+    /** The step in which this start last gauged, by a table that is no older than itself. */
+    private RecoveryPlan gauged = RecoveryPlan.getDefaultInstance();
+
     private Findings findings = new Findings();
     private StrandedList listed = new StrandedList();
     private ReportPages pages;
@@ -144,11 +149,28 @@ public final class RecoveryDuties {
         }
     }
 
+    /**
+     * If not, an earlier start may have rebuilt the oracle on a disk that is gone, and issued timestamps above the plan's
+     * highest. A gauge in this stage's report asks for all nodes to be gauged again.
+     */
+    private boolean hasJustGauged() {
+        return RecoveryPlans.id(gauged) == RecoveryPlans.id(plan) && gauged.getStep() + 1 == plan.getStep();
+    }
+
     private void work(RecoveryReport.Builder report) {
         Rebuilder rebuilder = new Rebuilder(context, replicas, plan);
         switch (plan.getStage()) {
-            case GAUGING -> report.setHighest(highWater.gauge(replicas));
-            case TIMING -> rebuilder.rebuildOracle();
+            case GAUGING -> {
+                report.setHighest(highWater.gauge(replicas));
+                gauged = replicas.confirmedTable.isConfirmed() ? plan : gauged;
+            }
+            case TIMING -> {
+                if (hasJustGauged() || context.layout.featureLevel() < FeatureLevel.GAUGES_AGAIN) {
+                    rebuilder.rebuildOracle();
+                } else if (rebuilder.isLost(Groups.ORACLE)) {
+                    report.setHighest(highWater.gauge(replicas));
+                }
+            }
             case SEALING -> {
                 readSurvivors();
                 // Any later, and its ancestor's rebuilding could give it back a majority that has not been sealed.

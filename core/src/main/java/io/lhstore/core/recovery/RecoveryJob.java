@@ -1,5 +1,6 @@
 package io.lhstore.core.recovery;
 
+import io.lhstore.core.replica.Rebuilder;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.PeerContext;
@@ -15,6 +16,7 @@ import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.Generation;
 import io.lhstore.protocol.wire.Listing;
+import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
@@ -28,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,7 @@ public final class RecoveryJob {
     private long highest;
     private long timestamp;
     private boolean askingOracle;
+    private boolean mustGaugeAgain;
 
     /** The caller keeps {@code layout} at the applied table. */
     public RecoveryJob(Layout layout, Tenure tenure) {
@@ -125,6 +129,7 @@ public final class RecoveryJob {
             paged.merge(report.getSeries(), report.getSkipped() + report.getTransactionsCount(), Math::max);
             reporters.add(report.getNode());
             highest = Math.max(highest, report.getHighest());
+            mustGaugeAgain |= plan.getStage() == Stage.TIMING && report.getHighest() != 0;
             report.getSurvivedList().forEach(range -> findings.survived.put(range.getFirst(), range));
             findings.outdated.addAll(report.getOutdatedList());
             findings.found |= report.getFound();
@@ -196,6 +201,7 @@ public final class RecoveryJob {
             concluded = null;
             unlisted = List.of();
             timestamp = 0;
+            mustGaugeAgain = false;
         }
         heardFor = layout.recovery();
         return heardFor;
@@ -203,7 +209,9 @@ public final class RecoveryJob {
 
     private RecoveryPlan.@Nullable Builder next(RecoveryPlan plan) {
         if (plan.getStage() == Stage.GAUGING) {
-            return isGauged(plan) ? plan.toBuilder().setStage(Stage.TIMING).setHighest(highest) : null;
+            return isGauged(plan) ? withGauge(plan).setStage(Stage.TIMING) : null;
+        } else if (mustGaugeAgain) {
+            return plan.toBuilder().setStage(Stage.GAUGING);
         } else if (plan.getStage() == Stage.TIMING) {
             askOracle(plan);
             return timestamp == 0
@@ -249,13 +257,23 @@ public final class RecoveryJob {
         return next;
     }
 
+    /** A rebuilt oracle may have begun above the last gauge, though no node has heard of its timestamps. */
+    private RecoveryPlan.Builder withGauge(RecoveryPlan plan) {
+        long last = Math.max(plan.getHighest(), plan.getHighestAgain());
+        return last == 0
+                ? plan.toBuilder().setHighest(highest)
+                : plan.toBuilder().setHighestAgain(Math.max(highest, last + Rebuilder.ORACLE_MARGIN));
+    }
+
     private boolean isGauged(RecoveryPlan plan) {
-        return RecoveryPlans.find(plan, Groups.ORACLE).isEmpty()
+        Optional<LostGroup> oracle = RecoveryPlans.find(plan, Groups.ORACLE);
+        return oracle.isEmpty()
                 || layout.members().stream()
                         .filter(member -> member.getState() != Member.State.REMOVED)
                         .map(Member::getId)
-                        .allMatch(id ->
-                                reporters.contains(id) || plan.getLostList().contains(id));
+                        .allMatch(id -> reporters.contains(id)
+                                || (plan.getLostList().contains(id)
+                                        && id != oracle.get().getHost()));
     }
 
     private void askOracle(RecoveryPlan plan) {

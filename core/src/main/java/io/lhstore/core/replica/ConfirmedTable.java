@@ -76,7 +76,7 @@ public final class ConfirmedTable {
     }
 
     /** Whether the node's table is no older than its start. */
-    boolean isConfirmed() {
+    public boolean isConfirmed() {
         return context.layout.version() >= version;
     }
 

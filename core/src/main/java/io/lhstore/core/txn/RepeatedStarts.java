@@ -29,7 +29,7 @@ final class RepeatedStarts {
                     .filter(each -> RecoveryPlans.id(each) == later.getId())
                     .findFirst()
                     .orElse(null);
-            boolean gauged = plan != null && plan.getStage() != RecoveryPlan.Stage.GAUGING;
+            boolean gauged = plan != null && (plan.getStage() != RecoveryPlan.Stage.GAUGING || plan.getHighest() != 0);
             if (!gauged && later.getId() == context.generation()) {
                 // The oracle is not rebuilt until this node has heard of the plan, and has reported for it.
                 if (plan != null) {
