@@ -152,6 +152,28 @@ class WaitAdviceTest extends LaggardScript {
                 .isTrue();
     }
 
+    /** The two disks do answer, and the bucket would wait on fast ones too. */
+    @KnownIssue("status names the trust that the bucket waits for")
+    void twoSlowDisksOfFourDoNotHideTheWaitBesideAnEmptiedOne() {
+        controlNodes = 3;
+        replicas = 4;
+        startWithRoles(4);
+        List.of(second, third).forEach(Host::crash);
+        second.replaceDisk(Disk.empty());
+        List.of(second, third).forEach(Host::start);
+        seconds(5);
+        List<Runnable> speedUps = List.of(first.slowLog(4 * SECOND), second.slowLog(4 * SECOND));
+        seconds(20);
+        String advice = advice();
+        speedUps.forEach(Runnable::run);
+        assertThatTrustEndsTheWait("came back empty while");
+
+        assertThat(advice)
+                .contains("Get the disk of node")
+                .as("status names the trust that the bucket waits for")
+                .contains("lhstore node trust " + id(third));
+    }
+
     @ParameterizedTest
     @CsvSource({"LOG", "WRITE"})
     void theDiskOfOneOfThePairHangs(Lane lane) {
