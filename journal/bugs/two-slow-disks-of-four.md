@@ -1,12 +1,25 @@
-# A bucket with two slow disks among four had no leader
+# Two slow disks among four hid a wait for an operator
 
-**Group.** Not traced.
+**Group.** A report or advice was wrong.
 
-**Found by** a model, in one of 700 new seeds: `bin/simulate replay 7100362`. It fails with the same message at ee9e101f.
+**Found by** a model, in one of 700 new seeds: `bin/simulate replay 7100362`. It fails with the same message at ee9e101f. Only the newer run was traced.
 
-**How it showed.** "No progress in 300 s: groups [0] have had no leader". Two nodes' syncs took 1.7 s throughout, where `disk-stall-millis` was 1,000. One of them had also restarted with an empty disk, and twice more.
-Both were reported as stuck, and `status` said to get their disks to answer. Other buckets went on committing.
+**How it showed.** "No progress in 300 s: groups [0] have had no leader". Bucket 0 was on nodes 1, 2, 3 and 7. The syncs of nodes 1 and 2 took 1.7 s, where `disk-stall-millis` was 1,000, so both counted as stuck.
+`status` said "a majority of the replicas down. Get the disk of node 1 and node 2 to answer", and that the refill of node 2 needed no action.
 
-**Cause.** Not traced. A majority of four needs one of the two slow replicas.
+**Cause.** The wait is right, and the advice is not.
 
-**Test.** None but that seed.
+1. Node 2 came back empty at 4.1 s. The bucket had no leader to fill it: node 1's votes for terms 2 to 12 all arrived at 21.8 s.
+2. Node 3 stopped at 9.9 s, and was back for good at 14.2 s.
+3. From then on all four granted pre-votes: two proven, one restarted and one emptied. A quorum of four takes three proven or four intact. So the [restart rule](../../docs/promises.md#the-restart-rule) waits for `node trust 3`, on fast disks too.
+4. `Outages.whyNoLeader` counts a stuck disk as down. With two of four it reports a majority down, before it looks at who restarted. The simulated operator trusts only on advice, and the disks stay slow until every group has a leader.
+
+This is a sibling of [an open bug](advice-overlooks-empty-hung-disk.md), in an earlier branch. The fix that is proposed there would miss it, since node 1 is stuck and not empty.
+
+**A wrong guess.** That the slow votes kept the election from ending. No vote was asked for after 13.1 s.
+
+**Open.** [A patch](two-slow-disks-of-four.patch) names the trust if every voter answers, there is no bench, and they could not elect even with sound disks. It came too late for 0.7.0.
+With it, all of `WaitAdviceTest` passes, the tests of both bugs included. The seed passes too, with its disks still slow. No other test or seed was run with it, and no lint.
+It doesn't cover a group with a bench, or with a node that is really down.
+
+**Test.** `WaitAdviceTest.twoSlowDisksOfFourDoNotHideTheWaitBesideAnEmptiedOne` is expected to fail. It first checks that the wait outlasts the slowness, and that `status` then names the trust that ends it.
