@@ -149,7 +149,7 @@ class Cluster:
 
     def cli(self, *words: object, check: bool = True, build: Path | None = None, at: int = 0) -> str:
         done = subprocess.run([(build or self.build) / "bin/lhstore", *map(str, words), "--cluster", address(at) if at else self.addresses, *self.certificate("admin")],
-                              capture_output=True, text=True, timeout=200)
+                              cwd=self.folder, capture_output=True, text=True, timeout=200)
         assert not check or done.returncode == 0, f"{words}: {done.returncode} {done.stdout} {done.stderr}"
         return done.stdout
 

@@ -2,7 +2,7 @@
 """Under load, two of five nodes lose their disks while a third lags, and the cluster is recovered. Then the record is judged.
 
 Each transaction writes one value to three keys. Only commits from the timestamp that `recover` names may be lost, and no read may show part of one.
-Usage: unshare --net recovery.py NEW_FOLDER SEED BUILD
+Usage: unshare --net recovery.py NEW_FOLDER SEED BUILD [NODES]. With three nodes, the oracle and the control group are lost too.
 """
 import random
 import re
@@ -68,7 +68,7 @@ def check(record: judge.Record) -> tuple[Counter[str], Counter[str]]:
 
 
 folder.mkdir()
-cluster = Cluster(folder, build, 5, False, ["--memory", "512MiB"])
+cluster = Cluster(folder, build, int(sys.argv[4]) if sys.argv[4:] else 5, False, ["--memory", "512MiB"])
 cluster.node_environment["LHSTORE_JAVA_OPTS"] = "-XX:TieredStopAtLevel=1"
 signal.signal(signal.SIGTERM, signal.default_int_handler)
 try:
