@@ -13,3 +13,30 @@
 **Test.** `OracleRebuiltTwiceTest`, with an empty disk and with an old one. Without the fix, its timestamps go back by 4 s.
 
 **Not covered.** A recovery in the middle of the upgrade from 0.6.0 works as it did there, since a control leader of that version would not gauge again.
+
+## The review of the fix
+
+A model that had not written the fix ran 16 scripted cases in the simulator, each with one seed.
+
+**One flaw, which the fix brought in.** A recovery gauges twice, and rebuilds the oracle. Its host is then destroyed before the table or any survivor has heard of its timestamps, and `recover` is run again.
+The new plan gauged afresh, and so forgot the 10 s that each repeated gauge had added. The checker reported P6. A snapshot from the lost oracle was refused as too old, and no read was wrong.
+The remedy is for `RecoveryJob.withGauge` to begin 10 s above the gauges of the unfinished plans that it took over, too.
+
+| The first timestamp afterwards, less the last one before | before the fix | with the fix | with the remedy too |
+|---|---|---|---|
+| No repeated gauge | 4.4 s | 4.4 s | 6.3 s |
+| The host was emptied once | 8.3 s | **-1.7 s** | 10.3 s |
+| Twice | 8.4 s | **-11.6 s** | 10.3 s |
+| Twice, and a read reached a survivor | 14.7 s | 14.7 s | 14.7 s |
+
+**What held.** In these cases timestamps rose, and the recovery finished:
+
+- Four rebuilds in a row.
+- The control group's leader restarts during the first timing, the second gauge or the second timing.
+- A copy of the disk that already has the rebuilt oracle comes back. The oracle waits until `recover` is run again.
+- The host is listed as lost, has also rebuilt the control group, and restarts during the gauge, with one loop and with two.
+- The host's table stays unconfirmed for 10 s. The plan then goes back and forth between its first two stages, and each round adds 10 s: timestamps ended 206 s ahead.
+
+When the control group's leader restarted just after the host, another of its voters, was emptied, no timestamp came within the client's timeout. With 8 s between the two, one did. The restart rule is the likely cause, but that was not traced.
+
+**Not tried.** A twin of the host, wrong clocks, and a cluster in the middle of an upgrade.
