@@ -2,7 +2,7 @@
 
 **Group.** Late, repeated or concurrent work.
 
-**Found by** simulator seed 7050477, at 08193c9d. It was the only wrong answer in the release's seeds.
+**Found by** simulator seed 7050477, at 08193c9d.
 
 **How it showed.** A snapshot read a key, and a later transaction then committed a write of it under that snapshot's timestamp.
 
