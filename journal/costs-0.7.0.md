@@ -100,3 +100,64 @@ The warm-ups were 18, 6, 4, 5, 6 and 7 s. That is short, so the servers' CPU pro
 **`index` was slower in all three pairs, with [twice the p99](full-cores.md#observers).** `queue`, which counts claims of up to ten items, was faster but had a higher p99. The other four were faster.
 
 Direct commits through a link agent, Python, TLS and large values were not timed here, and 0.6.0 was not given divided cores.
+
+## The release
+
+A model that wrote none of the code timed 4b4a8eaf in turn with 0.6.0 (2877d852), three times each. Every run is here, in order, and none was repeated. No answer was wrong.
+
+The cores, commands and steps are those of [the main figure](#the-main-figure), with three differences:
+
+- 20 GiB of the machine's memory was touched after each build, before any run: `python3 -c "b=bytearray(b'x')*(20<<30)"`.
+- The closed loop took 15 s, not 20.
+- The new code began at 21,000, and both sides stepped by 1,500.
+
+### The rate that is held
+
+**The new code kept p99 within 50 ms at 18,000 a second, in its one run at that rate. It missed at 19,500 and at 21,000.** The aim was 28,000.
+**0.6.0 held 12,500, and 14,000 in one run of two.** It was offered nothing higher, and the two were never offered the same rate.
+
+| open loop, 180 s | offered | p50, ms | p99 | p99.9 | longest | seconds with p99 over 50 ms | servers' CPU, µs | wait for the host, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.6.0 | 14,000 | 21.8 | 51.2 | 106 | 238 | 16 | 293 | 1.9 |
+| new | 21,000 | 26.9 | 119.8 | 297 | 1,925 | 107 | 257 | 3.8 |
+| 0.6.0 | 12,500 | 20.7 | **35.8** | 53 | 100 | 8 | 309 | 4.5 |
+| new | 19,500 | 17.9 | 127.5 | 248 | 1,131 | 26 | 248 | 5.4 |
+| 0.6.0 | 14,000 | 22.0 | **41.7** | 59 | 159 | 8 | 298 | 3.0 |
+| new | 18,000 | 18.1 | **38.9** | 61 | 182 | 9 | 271 | 5.1 |
+
+The waits are those of all 32 virtual cores together, in a run of about 345 s. At 21,000, most seconds from 28 to 102 were slow, and 38 later ones. At 19,500, 17 of the 26 lie in seconds 151 to 162 and 175 to 180.
+The earlier code missed 18,000 with 56.1 ms. One run of each, by methods that differ, doesn't show what made the difference.
+
+| closed loop, 800 at once | commits a second | p50, ms | p99, ms | servers' CPU, µs |
+|---|---|---|---|---|
+| 0.6.0 | 21,748; 19,281; 22,828 | 35.6; 40.7; 34.3 | 67.1; 65.5; 59.9 | 234; 270; 221 |
+| new | 21,623; 24,131; 26,931 | 35.6; 32.4; 28.8 | 81.9; 58.6; 53.2 | 230; 221; 198 |
+
+The medians differ by 1.11 times, and the ranges overlap.
+
+### The release's other workloads
+
+Each run had one new cluster, and on it these closed loops in this order, with a generator's heap of 3 GiB. The warm-ups were 18, 6, 4, 6 and 10 s, and the loops 6, 6, 6, 12 and 15 s. So the servers' CPU probably includes compiling.
+
+| `lhstore bench` | | a second | p99, ms | servers' CPU, µs |
+|---|---|---|---|---|
+| `crawl --serializable --pages 20000 --clients 200 --concurrency 128` | 0.6.0 | 7,334; 6,513; 8,159 | 26.8; 30.5; 25.1 | 387; 507; 347 |
+| | new | 8,254; 8,898; 8,245 | 24.2; 26.4; 25.7 | 466; 499; 491 |
+| `crawl --begin --pages 20000 --clients 200 --concurrency 384` | 0.6.0 | 14,366; 13,223; 14,140 | 47.6; 53.2; 47.1 | 287; 314; 286 |
+| | new | 13,196; 16,188; 14,321 | 70.7; 45.6; 53.0 | 370; 317; 329 |
+| `hot --pages 20000 --concurrency 128` | 0.6.0 | 12,236; 11,527; 14,573 | 58.6; 62.0; 48.9 | 342; 346; 276 |
+| | new | 11,275; 12,471; 13,614 | 80.9; 62.0; 63.7 | 368; 341; 315 |
+| `queue --items 20000 --clients 200 --concurrency 200` | 0.6.0 | 839; 711; 831 | 352; 414; 371 | 5,043; 5,968; 4,796 |
+| | new | 847; 820; 1,060 | 832; 786; 598 | 5,697; 5,954; 4,666 |
+| `index --concurrency 128` | 0.6.0 | 3,086; 2,222; 2,727 | 80.4; 110.6; 81.9 | 1,777; 2,429; 1,987 |
+| | new | 1,432; 1,508; 2,110 | 199.7; 198.7; 157.7 | 3,650; 3,370; 2,470 |
+
+**`index` was slower in all three pairs: its median is 0.55 times that of 0.6.0, with 2.4 times the p99.** Each new run fell to between 700 and 1,100 a second for eight or nine seconds, and then rose again. No second of 0.6.0's was below 1,800. These runs don't show the cause.
+**`queue` had twice the p99.** Serializable `crawl` was faster in all three pairs, by 1.13 times in the median. The other three rates lie within 2% in the median, so the gains of [the earlier runs](#other-workloads) did not show again.
+
+The waits for the host were 0.6, 1.6 and 0.3 s for 0.6.0, and 35.5, 8.4 and 10.8 s for the new code, whose runs took about 129 s against 117.
+That may have cost the new code some speed. But the runs alternated and only its own waited long, so it may also be the cause of the waits.
+
+### What was not timed
+
+`read`, direct commits through a link agent, Python, TLS, large values, data beyond memory, runs of over three minutes, and any commit after 4b4a8eaf. The generator's CPU was not recorded, and 0.6.0 was not given divided cores.
