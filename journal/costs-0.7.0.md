@@ -161,3 +161,5 @@ That may have cost the new code some speed. But the runs alternated and only its
 ### What was not timed
 
 `read`, direct commits through a link agent, Python, TLS, large values, data beyond memory, runs of over three minutes, and any commit after 4b4a8eaf. The generator's CPU was not recorded, and 0.6.0 was not given divided cores.
+
+4b4a8eaf was rebased and is 26cbcefd in the history, where it follows three small fixes to backups, advice and removed nodes. Later fixes include two that could affect speed: 0d07f5a2 (full collections) and d5cdd2df (threads' priorities).
