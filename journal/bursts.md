@@ -60,6 +60,11 @@ Three conditions keep it from doing harm. They were reasoned, not timed.
 | Socket threads' rests of 0.4 ms; syncs 1.5 ms apart; no rests in the clients; the writer only on shared cores | Nothing that two runs agreed on | no |
 | All nodes in one autogroup, so that their nice levels rank against each other | p99 35, 93 and 46 ms against 160, 52 and 37 | no |
 
+## The bulk threads left the gaps again
+
+Clean-up runs on the threads that also do scans, backups and observers' searches. We had put those into the gaps for clean-up's sake, timed only `crawl`, and forgot that callers wait for the rest.
+[The release's timing](costs-0.7.0.md#the-releases-other-workloads) then had `index` at 0.55 of 0.6.0's rate, with a trough of eight or nine seconds in each run, which is how long `Steadiness` takes. So only drains and parities get the gaps now.
+
 ## Two smaller causes
 
 - **G1's remark pause** looked for classes and compiled code to unload, which took 14 to 37 ms about once a minute on each node. Without that it takes 1 to 8. The price is that replaced machine code stays until a full collection. We did not run a node for days to see how much that is.

@@ -1,6 +1,6 @@
 # Six full cores
 
-**The aim was 28,000 `crawl` commits a second for three minutes, within 50 ms. It was missed, and no held rate above that of 0.6.0 was shown.** This entry has the tries that followed [the short way](new-leader.md), and what is still in the way. [The final figures](costs-0.7.0.md) were taken by a model that did not write the code.
+**The aim was 28,000 `crawl` commits a second for three minutes, within 50 ms. It was missed.** These tries showed no held rate above that of 0.6.0; [later ones](bursts.md) led to 18,000 against 14,000. This entry has the tries that followed [the short way](new-leader.md), and what is still in the way. [The final figures](costs-0.7.0.md) were taken by a model that did not write the code.
 
 ## The problem
 

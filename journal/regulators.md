@@ -56,7 +56,7 @@ Each decision has one owner. The gauges are metrics, unless they name something 
 | `ThreadNeed` | How busy the threads of a store or a link agent are | How many it uses | `Statistics.threads`, `link_threads` | [crowd](crowd.md) |
 | `LoopCores` | Whether a loop is busy, and whether another program uses its core | Whether it has a core to itself | `loop_cores` | [loop cores](loop-cores.md) |
 | `SpareCores` | Whether that work starves | Whether flushes and compactions get only cores that nobody else wants | `compactions_yield`, `row_writes_yield` | [spare cores](spare-cores.md) |
-| `SpareCores`, with `Steadiness` | How long drains, parities and clean-up want a core | Whether they get only the gaps of the loops' cores | `bursts_yield` | [bursts](bursts.md) |
+| `SpareCores`, with `Steadiness` | How long drains and parities want a core | Whether they get only the gaps of the loops' cores | `bursts_yield` | [bursts](bursts.md) |
 | `Pacing` | How busy a thread with a crowd of clients is, and how long it waits for a core | How far apart its turns and syncs are | `core_pressure_percent` | [batching](batching.md#one-policy) |
 | `FlushPolicy` | What packets cost a network thread | How far it spaces its writes to other machines | `flush_pressure_percent` | [gap](gap.md) |
 | `SocketThreads` | How busy the sockets' threads are | Which threads serve the sockets | `socket_threads` | [crowd](crowd.md) |
