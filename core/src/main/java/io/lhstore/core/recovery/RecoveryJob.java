@@ -259,10 +259,14 @@ public final class RecoveryJob {
 
     /** A rebuilt oracle may have begun above the last gauge, though no node has heard of its timestamps. */
     private RecoveryPlan.Builder withGauge(RecoveryPlan plan) {
-        long last = Math.max(plan.getHighest(), plan.getHighestAgain());
-        return last == 0
-                ? plan.toBuilder().setHighest(highest)
-                : plan.toBuilder().setHighestAgain(Math.max(highest, last + Rebuilder.ORACLE_MARGIN));
+        long last = RecoveryPlans.all(plan)
+                .filter(each -> each.getStage() != Stage.DONE
+                        && RecoveryPlans.find(each, Groups.ORACLE).isPresent())
+                .mapToLong(each -> Math.max(each.getHighest(), each.getHighestAgain()))
+                .max()
+                .orElse(0);
+        RecoveryPlan.Builder next = plan.toBuilder().setHighest(plan.getHighest() == 0 ? highest : plan.getHighest());
+        return last == 0 ? next : next.setHighestAgain(Math.max(highest, last + Rebuilder.ORACLE_MARGIN));
     }
 
     private boolean isGauged(RecoveryPlan plan) {
