@@ -65,6 +65,15 @@ Three conditions keep it from doing harm. They were reasoned, not timed.
 Clean-up runs on the threads that also do scans, backups and observers' searches. We had put those into the gaps for clean-up's sake, timed only `crawl`, and forgot that callers wait for the rest.
 [The release's timing](costs-0.7.0.md#the-releases-other-workloads) then had `index` at 0.55 of 0.6.0's rate, with a trough of eight or nine seconds in each run, which is how long `Steadiness` takes. So only drains and parities get the gaps now.
 
+| in turn, after 16 s of `crawl --begin` | `index`, pages a second | p99, ms | seconds below 1,400 |
+|---|---|---|---|
+| With the bulk threads in the gaps | 1,278; 1,661; 1,994 | 255; 181; 187 | 10; 10; 8 |
+| **Without** | 1,770; 2,261 | 195; 163 | 8; 6 |
+
+Both pairs gained, but the ranges overlap, and the rates rose from run to run. **The trough stayed, so we were wrong about its cause.** The compilers and the drains in the gaps are the next suspects. 0.6.0 did not run beside these.
+
+In place of a third run, the code without held 18,000 `crawl` commits a second for three minutes, [timed as for the release](costs-0.7.0.md#the-release). Its p50 was 16.0 ms and its p99 38.4, at 264 µs a commit. Its closed loop did 22,731.
+
 ## Two smaller causes
 
 - **G1's remark pause** looked for classes and compiled code to unload, which took 14 to 37 ms about once a minute on each node. Without that it takes 1 to 8. The price is that replaced machine code stays until a full collection. We did not run a node for days to see how much that is.

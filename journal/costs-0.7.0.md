@@ -165,3 +165,5 @@ That may have cost the new code some speed. But the runs alternated and only its
 4b4a8eaf was rebased and is 26cbcefd in the history, where it follows three small fixes to backups, advice and removed nodes. Later fixes include two that could affect speed: 0d07f5a2 (full collections) and d5cdd2df (threads' priorities).
 
 The [baseline](baseline.md) was not timed again. On twelve cores, with other settings, it held 4,856 to 9,022 a second for 8 s, at 952 to 1,372 µs a commit. That is 400 to 750 for each core, against about 2,300 for 0.6.0 and 3,000 now.
+
+[One more run](bursts.md#the-bulk-threads-left-the-gaps-again), after the last change to threads, held 18,000 a second with a p99 of 38.4 ms.

@@ -20,7 +20,7 @@ A model that had not written the fix ran 16 scripted cases in the simulator, eac
 
 **One flaw, which the fix brought in.** A recovery gauges twice, and rebuilds the oracle. Its host is then destroyed before the table or any survivor has heard of its timestamps, and `recover` is run again.
 The new plan gauged afresh, and so forgot the 10 s that each repeated gauge had added. The checker reported P6. A snapshot from the lost oracle was refused as too old, and no read was wrong.
-The remedy is for `RecoveryJob.withGauge` to begin 10 s above the gauges of the unfinished plans that it took over, too.
+The remedy is for `RecoveryJob.withGauge` to begin 10 s above the gauges of the unfinished plans that it took over, too. It does so now, and `OracleRebuiltAgainTest` has those cases. No further seeds ran on it beyond CI's.
 
 | The first timestamp afterwards, less the last one before | before the fix | with the fix | with the remedy too |
 |---|---|---|---|
