@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 /** The file that names a folder's format and its log's salt. An older lhstore stops at a version that it does not know. */
 record FormatFile(int version, long salt) {
     static final String NAME = "FORMAT";
-    static final int VERSION = 7;
+    static final int VERSION = 8;
 
     /** With it, a later format's file differs in more than one byte, and so can be told from damage. */
     private static final int FIRST_WITH_CHECKSUM = 6;

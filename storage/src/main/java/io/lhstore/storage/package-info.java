@@ -9,7 +9,7 @@
  *   <li>{@code lhstore.lock}: Nothing. A running node holds a lock on it.
  *   <li>{@code memory}: The {@code --memory} and the heap of the last start, in MiB. With a smaller heap, or without
  *       this file, a node first checks that its data fits.
- *   <li>{@code current/FORMAT}: {@code lhstore data format 7}, the log's salt twice, and a CRC-32C of both lines. A
+ *   <li>{@code current/FORMAT}: {@code lhstore data format 8}, the log's salt twice, and a CRC-32C of both lines. A
  *       start writes it anew if one byte is wrong, or if it is blank or cut short.
  *   <li>{@code current/log/N.segment}: The shared write-ahead log.
  *   <li>{@code current/LOG_END}: How far the log has been acknowledged, and copies of its last batches.

@@ -193,15 +193,15 @@ class DataFolderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
     void marksAnOlderFolderSoThatItsOldReleaseRefusesIt(int version) throws IOException {
         fill();
         Path format = files("FORMAT").getFirst();
         String current = Files.readString(format);
-        Files.writeString(format, current.replace("format 7", "format " + version));
+        Files.writeString(format, current.replace("format 8", "format " + version));
         Files.writeString(format.resolveSibling("FORMAT.new"), "left by a crash");
         checkContents();
-        assertThat(format).hasContent(current).content().startsWith("lhstore data format 7\n");
+        assertThat(format).hasContent(current).content().startsWith("lhstore data format 8\n");
     }
 
     @Test

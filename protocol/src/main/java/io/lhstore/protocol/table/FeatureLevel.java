@@ -11,7 +11,7 @@ import io.lhstore.protocol.wire.Member;
  */
 public final class FeatureLevel {
     /** The highest that this release supports. */
-    public static final int SUPPORTED = 7;
+    public static final int SUPPORTED = 8;
 
     /** The lowest that another program must support to be worked with. All of it is in use, whatever a stored table says. */
     public static final int OLDEST = 6;
