@@ -50,6 +50,10 @@ class SweepCommandsTest {
             cli.run("delete", "--row-prefix", "").fails(2, "--row-prefix");
             cli.run("delete", "--row-prefix", "", "--column-prefix", "content").fails(2, "leave the option out");
             cli.run("delete", "a.org/0", "title", "--dry-run").fails(2, "either");
+            store.admin().tables().create("pages");
+            cli.run("delete", "--table=pages", "--with-recipes").fails(2, "either");
+            cli.run("delete", "--table=pages", "--dry-run").fails(2, "either");
+            cli.run("delete", "--table=", "--row-prefix=a.org/").fails(2, "table");
             assertThat(cli.run("delete", "--row-prefix", "a.org/", "--dry-run").ok())
                     .isEqualTo("would delete 1,501 keys\n");
             assertThat(cli.run("delete", "--row-prefix", "a.org/").ok()).startsWith("deleted 1,501 keys");

@@ -32,11 +32,22 @@ public final class SweepCommands {
         @Nullable
         Long stop;
 
+        @Option(names = "--wait", paramLabel = "ID", description = "Wait for the end of this one.")
+        @Nullable
+        Long awaited;
+
         @Override
         public int run(Admin admin) {
-            List<Sweep> sweeps = stop == null
-                    ? admin.sweeps().list()
-                    : List.of(admin.sweeps().stop(stop));
+            List<Sweep> sweeps;
+            if (stop != null && awaited != null) {
+                throw new IllegalArgumentException("give either --stop or --wait");
+            } else if (stop != null) {
+                sweeps = List.of(admin.sweeps().stop(stop));
+            } else if (awaited != null) {
+                sweeps = List.of(admin.sweeps().await(awaited, _ -> {}));
+            } else {
+                sweeps = admin.sweeps().list();
+            }
             if (sweeps.isEmpty()) {
                 System.out.println("there is no sweep");
             } else {

@@ -176,7 +176,8 @@ public final class KeyCommands {
         public Integer call() {
             if (allColumns && (words.size() != 1 || keys.isGiven())) {
                 throw new BadInputException("--all-columns takes one ROW, and no column, prefix or --dry-run");
-            } else if (words.size() > 2 || words.isEmpty() != keys.isGiven()) {
+            } else if (words.isEmpty() ? !keys.hasPrefix() : words.size() > 2 || keys.isGiven()) {
+                // A table alone is not enough, since a shell variable that is not set must not empty it.
                 throw new BadInputException(
                         "delete takes either ROW [COLUMN], or a --row-prefix or --column-prefix that is not empty");
             }

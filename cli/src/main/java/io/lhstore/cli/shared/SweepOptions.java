@@ -44,6 +44,7 @@ public final class SweepOptions {
     public boolean dryRun;
 
     private long reportedAt;
+    private long earlierId;
 
     /** A shell variable that is not set must not widen a deletion. */
     static final class Prefix implements ITypeConverter<String> {
@@ -56,9 +57,13 @@ public final class SweepOptions {
         }
     }
 
-    /** A table alone does not count, since a ROW in a shell variable that is not set must not empty it. */
+    /** Whether any option is given that only a sweep takes. */
     public boolean isGiven() {
-        return dryRun || withRecipes || !rowPrefix.isEmpty() || !columnPrefix.isEmpty();
+        return dryRun || withRecipes || hasPrefix();
+    }
+
+    public boolean hasPrefix() {
+        return !rowPrefix.isEmpty() || !columnPrefix.isEmpty();
     }
 
     public Sweep.Task narrow(Sweep.Task all, Admin admin) {
@@ -85,18 +90,12 @@ public final class SweepOptions {
                         recipes.size() < RecipeKeys.MOST_NAMED ? "" : " and maybe more"));
     }
 
-    /** Starts or joins the sweep, and waits for its end. The verbs say what it would do to the keys, or has done. */
+    /** Starts the sweep, and waits for its end. The verbs say what it would do to the keys, or has done. */
     public int run(Admin admin, Sweep.Task task, String verb, String pastTense) {
         long began = System.nanoTime();
         reportedAt = began;
         Sweeps sweeps = admin.sweeps();
-        List<Sweep> earlier = sweeps.list();
-        Sweep started = sweeps.start(narrow(task, admin));
-        if (started.timestamp() != 0 && earlier.stream().anyMatch(sweep -> sweep.id() == started.id())) {
-            System.err.printf(
-                    "joined sweep %d, which leaves the keys that were written after %s%n",
-                    started.id(), admin.times().of(started.timestamp()));
-        }
+        Sweep started = sweeps.start(narrow(task, admin), this::reportEarlier);
         Sweep done = sweeps.await(started.id(), this::report);
         long keys = done.keys();
         System.out.printf(
@@ -108,6 +107,17 @@ public final class SweepOptions {
                 dryRun ? "" : " in %.1f s".formatted((System.nanoTime() - began) / 1e9));
         recipesLeft(done).ifPresent(System.err::println);
         return Exit.DONE;
+    }
+
+    private void reportEarlier(Sweep earlier) {
+        if (earlier.id() != earlierId) {
+            earlierId = earlier.id();
+            System.err.printf(
+                    "sweep %d does the same, but began earlier, so another will follow it for the keys that were"
+                            + " written in between. To wait for it alone, interrupt this and run `lhstore sweeps --wait %d`%n",
+                    earlierId, earlierId);
+        }
+        report(earlier);
     }
 
     private void report(Sweep sweep) {

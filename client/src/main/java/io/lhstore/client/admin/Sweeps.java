@@ -62,14 +62,20 @@ public final class Sweeps {
     }
 
     /**
-     * Has the cluster record the sweep, or joins the same one if that runs. A deletion or a rewind touches no key that is
-     * written after this call has failed, even if its order arrives later.
+     * Has the cluster record the sweep. If the same one runs, but began earlier, that would leave the keys written in
+     * between, so this first waits for its end. A deletion or a rewind touches no key that is written after this call has
+     * failed, even if its order arrives later.
      *
      * @throws RefusedException if a rewind's history is gone, another rewind of some of its keys runs, there is no such observer,
-     *     or it is a deletion in a table with an open {@link SweepGuard}
+     *     it is a deletion in a table with an open {@link SweepGuard}, or the earlier sweep fails or is stopped
      * @throws UnavailableException if other clients' jobs overtake it for the store's whole timeout
      */
     public Sweep start(Sweep.Task task) {
+        return start(task, earlier -> {});
+    }
+
+    /** The listener hears how the earlier sweep stands, for as long as this waits for one. */
+    public Sweep start(Sweep.Task task, Consumer<Sweep> listener) {
         String problem = SweepPlans.problem(task.wire);
         if (problem != null) {
             throw new IllegalArgumentException(problem);
@@ -86,6 +92,7 @@ public final class Sweeps {
         boolean replaces = SweepPlans.isRule(wanted);
         List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
         Runnable overtaken = jobs.patience();
+        boolean hasWaited = false;
         while (true) {
             List<ClusterJob> rivals = running(all, other -> SweepPlans.areRivals(other, wanted));
             boolean isOutdated = false;
@@ -99,13 +106,23 @@ public final class Sweeps {
                             all.stream().filter(job -> job.getCommand() == command),
                             rivals.stream().filter(job -> SweepPlans.goesOnWith(job.getSweep(), wanted)))
                     .findFirst();
-            if (found.isPresent()) {
+            if (found.isPresent() && !replaces && beganBefore(found.get(), submit.getSubmit())) {
+                await(found.get().getId(), listener);
+                hasWaited = true;
+                overtaken = jobs.patience();
+                all = jobs.order(JobOrder.newBuilder());
+                continue;
+            } else if (found.isPresent()) {
                 // The rules that it has replaced may delete until their leases end.
                 rivals.stream().filter(job -> job.getId() < found.get().getId()).forEach(this::stop);
                 return Sweep.of(found.get());
             }
             overtaken.run();
-            if (isOutdated) {
+            if (isOutdated && hasWaited) {
+                // A new timestamp would take all that was written during the wait.
+                throw new RefusedException("the earlier sweep is done, but none has followed it, since an import may"
+                        + " have run meanwhile. To delete the keys that were written since it began, repeat this");
+            } else if (isOutdated) {
                 submit = submission(wanted, command);
             }
             if (!replaces && !rivals.isEmpty()) {
@@ -138,6 +155,13 @@ public final class Sweeps {
                 .setTask(task)
                 .setWrittenBefore(SweepPlans.countsFromOrder(task) ? cluster.timestamp() : 0);
         return order;
+    }
+
+    /** Of other sweeps than deletions and rewinds, no timestamp tells which was ordered first. */
+    private static boolean beganBefore(ClusterJob found, ClusterJob own) {
+        long ordered = own.getSweep().getWrittenBefore();
+        return found.getCommand() != own.getCommand()
+                && (ordered == 0 || found.getSweep().getWrittenBefore() < ordered);
     }
 
     private static long newestRound(List<ClusterJob> all) {

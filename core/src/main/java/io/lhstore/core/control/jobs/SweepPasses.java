@@ -164,7 +164,7 @@ public final class SweepPasses implements JobKind {
                     && SweepPlans.overlap(task, rival)) {
                 return "nothing was started, since sweep " + other.getId() + " is rewinding some of those keys to "
                         + rival.getTo()
-                        + ". To wait for it, give that timestamp and its prefixes: see `lhstore sweeps`";
+                        + ". To wait for it, run `lhstore sweeps --wait " + other.getId() + "`";
             }
         }
         String lack = missingHistory(task);
