@@ -15,6 +15,8 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -47,6 +50,9 @@ public final class DetachedCommit {
     private Optional<Key> changed = Optional.empty();
 
     private boolean isRepeat;
+
+    /** The nodes know {@code Recheck.detached}. */
+    private boolean detached;
 
     public DetachedCommit(
             Driver driver, String client, Cursor snapshot, Map<Key, Optional<byte[]>> writes, List<RowSpan> reads) {
@@ -102,14 +108,14 @@ public final class DetachedCommit {
         writes.keySet().forEach(key -> spans.add(new RowSpan(key, null)));
         spans.addAll(Plants.isOn("detached-commit-skips-reads") ? List.of() : reads);
         long deadline = session.millis() + session.timeoutMillis();
-        List<RowSpan> suspects = suspects(spans, tx);
+        // Older nodes would take the snapshot for this transaction's own start, and miss what else has that timestamp.
+        int level = session.awaitInTime(engine -> CompletableFuture.completedFuture(engine.featureLevel()));
+        detached = level >= FeatureLevel.DETACHED_RECHECKS;
+        List<RowSpan> suspects = detached ? suspects(spans, tx) : spans;
         // Another run would have changed the written keys too.
         isRepeat = !suspects.isEmpty() && !Plants.isOn("detached-commit-ignores-receipt") && hasReceipt(tx);
         while (!isRepeat && !suspects.isEmpty()) {
-            changed = suspects.stream()
-                    .map(span -> firstChange(span, tx))
-                    .flatMap(Optional::stream)
-                    .findFirst();
+            changed = firstChange(suspects, tx);
             if (changed.isPresent()) {
                 return;
             } else if (session.millis() > deadline) {
@@ -137,7 +143,7 @@ public final class DetachedCommit {
                 engine.calls,
                 spans.size(),
                 engine.deadline(),
-                index -> Spans.recheck(spans.get(index), snapshot.timestamp(), start),
+                index -> recheck(spans.get(index), start),
                 (index, answer) -> {
                     suspect[index] = answer.getCode() == Response.Code.CONFLICT;
                     return suspect[index] || answer.getCode() == Response.Code.OK ? null : Engine.failure(answer);
@@ -148,14 +154,34 @@ public final class DetachedCommit {
                 .toList();
     }
 
-    private Optional<Key> firstChange(RowSpan span, BlockingTransaction tx) {
+    private Request.Builder recheck(RowSpan span, long start) {
+        Request.Builder request = Spans.recheck(span, snapshot.timestamp(), start);
+        request.getRecheckBuilder().setDetached(detached);
+        return request;
+    }
+
+    private Optional<Key> firstChange(List<RowSpan> spans, BlockingTransaction tx) {
+        List<ByteString> keys = spans.stream()
+                .filter(span -> span.end() == null)
+                .map(RowSpan::from)
+                .toList();
+        return KeyChanges.find(session, snapshot.timestamp(), tx.timestamp(), keys).keySet().stream()
+                .min(Keys.ORDER)
+                .map(Key::decode)
+                .or(() -> spans.stream()
+                        .filter(span -> span.end() != null)
+                        .flatMap(listed -> firstChangeIn(listed, tx).stream())
+                        .findFirst());
+    }
+
+    private Optional<Key> firstChangeIn(RowSpan span, BlockingTransaction tx) {
         Key first = Key.decode(span.from());
         long position = Keys.position(span.from());
         Scan row = new Table("", first.tableId())
                 .scan()
                 .positions(position, position)
                 .rowPrefix(first.row());
-        return tx.changesSince(snapshot.timestamp(), span.end() == null ? row.columnPrefix(first.column()) : row)
+        return tx.changesSince(snapshot.timestamp(), row.keysOnly())
                 .map(change -> change.key())
                 .filter(key -> span.contains(key.encoded()))
                 .findFirst();

@@ -30,6 +30,8 @@ import java.util.function.Consumer;
  *
  * <p>The asker holds locks. It waits for a younger transaction's lock and gives way to an older one's, so no two wait
  * for each other, and of two in each other's way the older commits.
+ *
+ * <p>A <em>detached</em> one asks from a snapshot that may be another transaction's start or commit.
  */
 final class Rechecks {
     private final Tenure tenure;
@@ -80,6 +82,9 @@ final class Rechecks {
         private final RowSpan span;
         private final long start;
         private final long commit;
+        private final boolean detached;
+        /** The newest commit that the asker has seen. */
+        private final long seen;
         /** Later locks have come after the mark. */
         private final long lastLock = cells.lastLockNumber();
 
@@ -89,6 +94,8 @@ final class Rechecks {
             span = new RowSpan(call.request().getKey(), asked.hasEnd() ? asked.getEnd() : null);
             start = asked.getStart();
             commit = call.request().getTimestamp();
+            detached = asked.getDetached();
+            seen = detached ? start - 1 : start;
         }
 
         void searchMemory() {
@@ -116,15 +123,14 @@ final class Rechecks {
             Batch undecided = Batch.PAST;
             for (Cell cell : some) {
                 Cell.Outcome version = cell.versionBelow(commit);
-                long rival =
-                        cell.blocks(commit) && cell.lockNumber() <= lastLock && !Plants.isOn("recheck-passes-locks")
-                                ? Objects.requireNonNull(cell.lock).start()
-                                : start;
-                if ((version != null && version.commit > start) || rival < start) {
+                boolean locked =
+                        cell.blocks(commit) && cell.lockNumber() <= lastLock && !Plants.isOn("recheck-passes-locks");
+                long rival = locked ? Objects.requireNonNull(cell.lock).start() : start;
+                if ((version != null && version.commit > seen) || rival < start) {
                     found(true);
                     return false;
                 }
-                younger = rival > start ? cell : younger;
+                younger = rival > start || (locked && detached) ? cell : younger;
                 undecided = cell.decidingBatch.applied ? undecided : cell.decidingBatch;
             }
             if (younger != null) {
@@ -149,8 +155,8 @@ final class Rechecks {
 
         /** The first question spares it the value of a key that has not changed. */
         private boolean hasChanged(Rows rows) {
-            Version version = rows.conflicts(span.from(), start) ? rows.read(span.from(), commit) : null;
-            return version != null && version.commit() > start;
+            Version version = rows.conflicts(span.from(), seen) ? rows.read(span.from(), commit) : null;
+            return version != null && version.commit() > seen;
         }
 
         private void searchRows(ByteString from, ByteString end) {

@@ -49,6 +49,12 @@ public final class FeatureLevel {
     /** From here on, starts register with the control group, which may release one of a bench's pair from the other. */
     public static final int RELEASES = 7;
 
+    /** From here on, a recheck can be from a snapshot that is not the asker's start. */
+    public static final int DETACHED_RECHECKS = 8;
+
+    /** From here on, a feed remembers where it was skipped to, and never goes back beyond that. */
+    public static final int FEED_SKIPS = 8;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */
