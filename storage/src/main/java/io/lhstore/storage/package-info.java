@@ -3,6 +3,20 @@
  * {@code log}, {@code spill} and {@code values}; {@code record}; {@code rocks}; {@code salvage}; {@code memory}; {@code rows}; and
  * {@code gc}.
  *
+ * <p>Shared state has one owner at a time. {@code Owner} and {@code assert} check the first three.
+ *
+ * <ul>
+ *   <li>Whoever holds the {@code RowWriter}'s lock owns the stamps, the active stage, the additions of names and values, and
+ *       every change to the clears and the newest versions. The node's writer and the cleaner take turns there.
+ *   <li>The draining thread writes versions to RocksDB, and tells the lookups of them. The cleaner does so only within
+ *       {@code bypassStages}, where no drain runs. Any thread may write names, and flush, so RocksDB's sequence number says
+ *       nothing about versions.
+ *   <li>The cleaner, which is whoever holds the {@code RocksRows}' lock, salvages, erases, punches and frees values, and raises
+ *       the floor. A mend runs beside it, and reuses no record of a file that is sealed or being erased.
+ *   <li>The lookups' tables, the holes, the manifest's copy, the sample of sizes and the log each have a lock of their own.
+ *   <li>Readers run on any thread. They change only the caches, by tickets or claims, and add holes and suspects.
+ * </ul>
+ *
  * <p>A data folder has these files. Numbers are big-endian. Their sizes in bytes are in brackets.
  *
  * <ul>

@@ -80,7 +80,7 @@ final class Blanking {
             hasSkipped |= values.isSuspect(part.file);
         }
         hasSkipped |= file.hasSkipped();
-        part.file.isBeingErased = false;
+        part.file.erasures.decrementAndGet();
         records = file;
         if (file.offset() >= part.end || !values.has(part.file)) {
             parts.removeFirst();

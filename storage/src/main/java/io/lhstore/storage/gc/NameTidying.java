@@ -6,7 +6,6 @@ import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
-import io.lhstore.storage.lookup.Unflushed;
 import io.lhstore.storage.names.NameIndex;
 import io.lhstore.storage.names.NameKeys;
 import io.lhstore.storage.rocks.Database;
@@ -216,7 +215,7 @@ public final class NameTidying {
                         database.notes,
                         key,
                         ByteBuffer.allocate(Long.BYTES).putLong(nowMillis).array());
-                database.write(batch, key.length, Unflushed.Keys.NONE, List.of());
+                database.writeNotes(batch, key.length);
             }
             unerasedSinceMillis = nowMillis;
         }

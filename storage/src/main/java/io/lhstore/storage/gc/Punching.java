@@ -166,7 +166,7 @@ final class Punching implements Cleaning {
                     garbageBytes += dead.punch();
                 }
             } finally {
-                file.isBeingErased = false;
+                file.erasures.decrementAndGet();
             }
             return budget;
         }

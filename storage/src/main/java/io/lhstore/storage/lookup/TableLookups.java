@@ -90,7 +90,7 @@ public final class TableLookups implements AutoCloseable {
     /**
      * Catches up with flushes and compactions. No answer depends on how often.
      *
-     * @param flushed a sequence number that is known to be in the tables, or 0
+     * @param flushed 0, or a sequence number in the tables that was read between two batches of versions
      */
     public synchronized void review(long flushed) throws RocksDBException {
         long changes = rocks.getLongProperty("rocksdb.current-super-version-number");

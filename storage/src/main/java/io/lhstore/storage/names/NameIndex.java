@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
-import io.lhstore.storage.lookup.Unflushed;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.rocks.Database;
 import java.util.ArrayList;
@@ -179,7 +178,7 @@ public final class NameIndex implements AutoCloseable {
                 batch.delete(database.notes, key);
                 longest = Math.max(longest, key.length);
             }
-            database.write(batch, longest, Unflushed.Keys.NONE, List.of());
+            database.writeNotes(batch, longest);
         }
     }
 

@@ -70,7 +70,7 @@ public final class LiveValues {
         return lookups;
     }
 
-    /** The verdicts on the file's records hold from now on, for as long as it {@link ValueFile#isBeingErased}. */
+    /** The verdicts on the file's records hold from now on, until its {@link ValueFile#erasures} are counted down. */
     public void beginErasing(ValueFile file) {
         writer.beginErasing(file);
         long stamp = writer.lastClearStamp();

@@ -256,8 +256,6 @@ public final class VersionReader implements AutoCloseable {
     void noteLost(Stored version) {
         if (ledger.since(ledger.now()).cover(version.key, version.commit())) {
             return;
-        } else if (!values.hasMetDamage()) {
-            throw new IllegalStateException("The rows point to a value that was freed or erased");
         }
         // The file's salvage decides whether it lasts.
         Hole hole = Hole.ofValue(version.key, version.commit());

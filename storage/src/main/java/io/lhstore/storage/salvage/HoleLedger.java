@@ -129,6 +129,15 @@ public final class HoleLedger {
                 .anyMatch(holes -> !holes.within(span).isEmpty());
     }
 
+    public boolean hasUnreadableIn(int file) {
+        return unreadable.containsKey(file);
+    }
+
+    /** Whether that version is in a hole which a salvage may end, and in no other. */
+    public synchronized boolean isOnlyUnreadable(ByteString key, long commit) {
+        return now.holes.cover(key, commit) && !lasting.cover(key, commit);
+    }
+
     private static Holes with(Holes holes, List<Hole> added) {
         for (Hole hole : added) {
             holes = holes.with(hole);

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +56,11 @@ public final class ValueFile {
     /** 0, or a stamp from which on no read leads here. */
     public volatile long retiredAt;
 
-    /** From before it is decided which of its records to erase, until they are erased. */
-    public volatile boolean isBeingErased;
+    /**
+     * Each counts from before it decides which records to erase, until they are erased. One that meets damage has a
+     * salvage within it.
+     */
+    public final AtomicInteger erasures = new AtomicInteger();
 
     /** Whether it takes no more values. Guarded by the value log. */
     boolean sealed;

@@ -5,6 +5,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.CachedPages;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.Owner;
 import io.lhstore.storage.os.SparseFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +53,7 @@ public final class ValueLog implements AutoCloseable {
     /** Those in which a read or the start has met damage, and that have not been salvaged since. */
     private final Set<ValueFile> suspects = ConcurrentHashMap.newKeySet();
 
-    private volatile boolean hasMetDamage;
+    private final Owner cleaner = new Owner("the erasing of values");
     private Consumer<ValueFile> salvager = _ -> {};
 
     /** Held while records are half erased. */
@@ -127,7 +128,6 @@ public final class ValueLog implements AutoCloseable {
     }
 
     private void suspect(ValueFile file) {
-        hasMetDamage = true;
         suspects.add(file);
     }
 
@@ -143,11 +143,6 @@ public final class ValueLog implements AutoCloseable {
     /** Whether it has damage that no salvage has ended, such as a page that an erasure could not write. */
     public boolean isSuspect(ValueFile file) {
         return suspects.contains(file);
-    }
-
-    /** If not, a value that is missing has been freed or erased. */
-    public boolean hasMetDamage() {
-        return hasMetDamage;
     }
 
     /** It must leave every record of the file sound, or {@link #spare} it. The file may have been freed. */
@@ -175,10 +170,9 @@ public final class ValueLog implements AutoCloseable {
     }
 
     void salvage(ValueFile file) {
-        hasMetDamage = true;
         suspects.remove(file);
         boolean isSettled = false;
-        try {
+        try (var _ = cleaner.enter()) {
             salvager.accept(file);
             isSettled = !file.hasLostPages();
         } finally {
@@ -295,10 +289,12 @@ public final class ValueLog implements AutoCloseable {
 
     /** Durably. No version that can still be read may point to the records, not even after a crash. */
     public void erase(Blanks blanks) throws IOException {
-        blanks.save(folder.resolve(BLANKS), disk);
-        disk.syncNames(folder);
-        writeOver(blanks);
-        Files.delete(folder.resolve(BLANKS));
+        try (var _ = cleaner.enter()) {
+            blanks.save(folder.resolve(BLANKS), disk);
+            disk.syncNames(folder);
+            writeOver(blanks);
+            Files.delete(folder.resolve(BLANKS));
+        }
     }
 
     private void writeOver(Blanks blanks) throws IOException {
@@ -400,7 +396,7 @@ public final class ValueLog implements AutoCloseable {
     /** Whether a new version may point to the address. Not if the cleaner or erasure may have taken it for dead. */
     public synchronized boolean mayPointTo(long address) {
         ValueFile file = fileOf(address);
-        return file != null && !file.sealed && !file.isBeingErased;
+        return file != null && !file.sealed && file.erasures.get() == 0;
     }
 
     /** Makes sure that the file takes no more values. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.TestFolder;
+import io.lhstore.storage.names.NameIndex;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Stored;
@@ -112,6 +113,37 @@ class TableLookupsTest {
                     .isNotNull()
                     .isEqualTo(lookups.find(keys.get(i), null));
         }
+    }
+
+    /** A drain has announced its keys, and pauses before it writes them. The names' thread and a flush come in between. */
+    @Test
+    void aFlushOfNamesIsNoProofThatABatchIsWritten() throws RocksDBException {
+        writeAndReview(narrow);
+        FlatKey key = narrow.getFirst();
+        assertThat(database.lookups.find(key, null)).isNotNull();
+        try (NameIndex names = new NameIndex(database);
+                WriteBatch batch = new WriteBatch()) {
+            batch.put(Stored.stamped(key.bytes, ++stamp), new byte[] {1});
+            Unflushed.Keys overtaken = new Unflushed.Keys() {
+                @Override
+                public int count() {
+                    return 1;
+                }
+
+                @Override
+                public void forEachHash(IntConsumer action) {
+                    new Written(List.of(key)).forEachHash(action);
+                    database.run(() -> {
+                        names.change(List.of(new byte[] {-1}), List.of());
+                        database.flush();
+                    });
+                }
+            };
+            database.write(batch, 0, overtaken, List.of());
+        }
+        assertThat(database.lookups.find(key, null)).as("left to RocksDB").isNull();
+        database.flush();
+        assertThat(database.lookups.find(key, null)).containsExactly(1);
     }
 
     @Test

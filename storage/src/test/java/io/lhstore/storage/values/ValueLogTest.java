@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
@@ -171,6 +172,7 @@ class ValueLogTest {
             IntStream.range(0, 20).forEach(_ -> append(values, 100_000));
             ValueFile.Entry kept = append(values, 100_000);
             ValueFile file = values.files().getFirst();
+            values.salvageWith(_ -> fail("the file is sound"));
             Records check = values.recordsOnDisk(file);
             assertThat(check.next(file.length)).hasSize(2);
 
@@ -181,7 +183,7 @@ class ValueLogTest {
             }
             assertThat(check.next(file.length)).isEmpty();
             assertThat(check.next(file.length)).containsExactly(kept);
-            assertThat(values.hasMetDamage()).isFalse();
+            assertThat(values.isSuspect(file)).isFalse();
         }
     }
 
