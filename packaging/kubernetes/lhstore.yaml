@@ -1,4 +1,4 @@
-# A cluster of five nodes. docs/kubernetes.md says how to install it. Set the image in both places.
+# A cluster of five nodes. docs/kubernetes.md says how to install it. Set the image here and in init.yaml.
 apiVersion: v1
 kind: Service
 metadata: {name: lhstore}
@@ -71,29 +71,3 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 100Gi}}}
----
-apiVersion: batch/v1
-kind: Job
-metadata: {name: lhstore-init}
-spec:
-  ttlSecondsAfterFinished: 600
-  template:
-    spec:
-      restartPolicy: OnFailure
-      enableServiceLinks: false
-      automountServiceAccountToken: false
-      securityContext: {runAsNonRoot: true, fsGroup: 7400}
-      containers:
-        - name: init
-          image: lhstore
-          args:
-            - init
-            - --if-needed
-            - --cluster=lhstore-0.lhstore.$(NAMESPACE).svc:7400,lhstore-1.lhstore.$(NAMESPACE).svc:7400,lhstore-2.lhstore.$(NAMESPACE).svc:7400
-            - --tls=/etc/lhstore/admin
-            - --timeout=5m
-          env:
-            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
-          volumeMounts: [{name: tls, mountPath: /etc/lhstore/admin, readOnly: true}]
-      volumes:
-        - {name: tls, secret: {secretName: lhstore-admin, defaultMode: 0440}}

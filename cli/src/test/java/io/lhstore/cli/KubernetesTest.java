@@ -51,8 +51,21 @@ class KubernetesTest {
         }
     }
 
+    /** {@code kubectl apply} refuses an object that has no name. */
+    @Test
+    void nothingThatCanBeAppliedAgainCreatesACluster() throws IOException {
+        assertThat(manifest("lhstore")).doesNotContain("kind: Job", "- init");
+        assertThat(manifest("init").lines().filter(line -> line.startsWith("metadata:")))
+                .containsExactly("metadata: {generateName: lhstore-init-}");
+    }
+
+    private static String manifest(String name) throws IOException {
+        return Files.readString(Path.of("../packaging/kubernetes/" + name + ".yaml"));
+    }
+
     private List<String> arguments(String command, String more) throws IOException {
-        Stream<String> listed = Files.readAllLines(Path.of("../packaging/kubernetes/lhstore.yaml")).stream()
+        Stream<String> listed = manifest(command.equals("init") ? "init" : "lhstore")
+                .lines()
                 .map(String::strip)
                 .dropWhile(line -> !line.equals("- " + command))
                 .takeWhile(line -> !line.equals("env:"))
