@@ -65,6 +65,10 @@ public final class ClusterOptions {
                     "For experiments: whether a node coordinates every small transaction (true), or none (false).")
     private @Nullable Boolean coordinated;
 
+    public Duration timeout() {
+        return timeout;
+    }
+
     public Store.Builder builder() {
         Store.Builder builder = Store.builder().addresses(addresses).timeout(timeout);
         if (command != null) {

@@ -67,7 +67,7 @@ class GatewayRightsTest {
     }
 
     /** The body, and then the status. */
-    private static String curl(Path certificates, String url, String... options) throws Exception {
+    static String curl(Path certificates, String url, String... options) throws Exception {
         List<String> command = new ArrayList<>(List.of("curl", "-sS", "-w", "%{http_code}", url));
         command.addAll(List.of("--cacert", "ca.crt", "--cert", "tls.crt", "--key", "tls.key"));
         command.addAll(List.of(options));

@@ -2,6 +2,7 @@ package io.lhstore.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lhstore.client.Key;
@@ -16,6 +17,7 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -249,8 +251,52 @@ class GatewayTest {
         gateway.get("scan?page=x").fails(400, "next");
         assertThat(raw("PUT /v1/rows/bad/ HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n"))
                 .contains(" 413 ");
-        assertThat(raw("PUT /v1/rows/bad%/ HTTP/1.1\r\n\r\n")).contains(" 400 ");
+        assertThat(raw("PUT /v1/rows/bad%/ HTTP/1.1\r\nContent-Length: 0\r\n\r\n"))
+                .contains(" 400 ");
         gateway.get("rows/bad/").fails(404, "no value");
+    }
+
+    @Test
+    void aWriteWithAHeaderThatChangesItsMeaningIsRefused() throws Exception {
+        gateway.send("PUT", "rows/meant/", "kept".getBytes(UTF_8)).ok();
+        byte[] other = "other".getBytes(UTF_8);
+        gateway.send("PUT", "rows/meant/", other, "If-None-Match", "*").fails(400, "/v1/commit");
+        gateway.send("DELETE", "rows/meant/", new byte[0], "If-Match", "\"x\"").fails(400, "If-Match");
+        gateway.send("PUT", "rows/meant/", other, "If-Unmodified-Since", "Sat, 29 Oct 1994 19:43:31 GMT")
+                .fails(400, "If-Unmodified-Since");
+        gateway.send("PUT", "rows/meant/", other, "Content-Range", "bytes 2-6/9")
+                .fails(400, "whole value");
+        gateway.send("PUT", "rows/meant/", other, "Content-Encoding", "gzip").fails(400, "plain bytes");
+        String put = "PUT /v1/rows/meant/ HTTP/1.%d\r\nHost: " + gateway.address + "\r\n%s\r\n%s";
+        assertThat(raw(put.formatted(0, "", "other"))).contains(" 400 ");
+        assertThat(raw(put.formatted(1, "", "other"))).contains(" 400 ");
+        assertThat(raw(put.formatted(1, "Transfer-Encoding: gzip, chunked\r\n", "1\r\nx\r\n0\r\n\r\n")))
+                .contains(" 400 ");
+        assertThat(gateway.send("GET", "rows/meant/", new byte[0], "If-None-Match", "\"x\"")
+                        .text())
+                .isEqualTo("kept");
+        assertThat(raw(put.formatted(1, "Transfer-Encoding: chunked\r\n", "1\r\nx\r\n0\r\n\r\n")))
+                .contains(" 200 ");
+        assertThat(gateway.get("rows/meant/").text()).isEqualTo("x");
+    }
+
+    @Test
+    void aWriteWhoseCallerLeftWhileTheGatewayWasPausedIsNotMade() throws Exception {
+        gateway.send("PUT", "rows/left/", "first".getBytes(UTF_8)).ok();
+        long refused = gateway.unavailable();
+        gateway.pause();
+        try {
+            send("PUT /v1/rows/left/ HTTP/1.1\r\nHost: " + gateway.address + "\r\nContent-Length: 4\r\n\r\nlate")
+                    .close();
+            store.transact(tx -> {
+                tx.put(Key.of("left"), "newer".getBytes(UTF_8));
+                return null;
+            });
+        } finally {
+            gateway.signal("CONT");
+        }
+        await().atMost(Duration.ofSeconds(30)).until(() -> gateway.unavailable() > refused);
+        assertThat(gateway.get("rows/left/").text()).isEqualTo("newer");
     }
 
     @Test

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -222,6 +223,7 @@ public final class Store implements AutoCloseable {
         private @Nullable Tls tls;
         private @Nullable String link = System.getenv("LHSTORE_LINK");
         private @Nullable Executor executor;
+        private LongSupplier patience = Lanes.PATIENT;
 
         private Builder() {}
 
@@ -237,6 +239,15 @@ public final class Store implements AutoCloseable {
                 throw new IllegalArgumentException("the timeout must be between a millisecond and a year");
             }
             this.timeoutMillis = timeout.toMillis();
+            return this;
+        }
+
+        /**
+         * For gateways, whose requests make several calls under one deadline. Each call asks, on its caller's thread, for the
+         * milliseconds that are left, and takes no longer. If that throws, the call does not begin.
+         */
+        public Builder patience(LongSupplier millisLeft) {
+            patience = () -> Math.min(millisLeft.getAsLong(), Lanes.PATIENT.getAsLong());
             return this;
         }
 
@@ -374,7 +385,7 @@ public final class Store implements AutoCloseable {
             Options options =
                     new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path, named, onSlow);
             return new Store(
-                    new Lanes(addresses, identity, agent, options),
+                    new Lanes(addresses, 0, identity, agent, options, patience),
                     executor,
                     new AsyncCalls(maxTransactions),
                     certified.orElse(""));

@@ -20,7 +20,8 @@ public abstract class StoreException extends RuntimeException {
 
     /**
      * What a node had no room for, if that led to this error: a name such as {@code disk_space} or {@code lock_memory}, as
-     * in the nodes' metric {@code refusals_total}. Or {@code in_doubt}, for a key that a recovery has left in doubt.
+     * in the nodes' metric {@code refusals_total}. Or {@code in_doubt}, for a key that a recovery has left in doubt, or
+     * {@link RefusedException#REPLACED}.
      */
     public Optional<String> reason() {
         return reason.isEmpty() ? Optional.empty() : Optional.of(reason);

@@ -45,11 +45,11 @@ public final class Tls {
     private volatile Credentials credentials;
     private Credentials.Texts lastRead;
 
-    private Tls(Path folder, @Nullable X509Certificate client) {
+    private Tls(Path folder, @Nullable X509Certificate client, Credentials.Texts lastRead, Credentials credentials) {
         this.client = client;
         this.folder = folder;
-        lastRead = Credentials.Texts.read(folder);
-        credentials = Credentials.parse(lastRead, folder);
+        this.lastRead = lastRead;
+        this.credentials = credentials;
     }
 
     /**
@@ -59,16 +59,17 @@ public final class Tls {
      */
     public static Tls load(Path folder) {
         try {
-            return new Tls(folder, null);
+            Credentials.Texts texts = Credentials.Texts.read(folder);
+            return new Tls(folder, null, texts, Credentials.parse(texts, folder));
         } finally {
             // Netty's parsers leave thread-locals, and an application's thread would keep this class loader by them.
             FastThreadLocal.removeAll();
         }
     }
 
-    /** The same files, for connections that act for the holder of that certificate. */
-    public Tls onBehalfOf(X509Certificate holder) {
-        return new Tls(folder, holder);
+    /** The same files, for connections that act for the holder of that certificate. They may be in mid-renewal. */
+    public synchronized Tls onBehalfOf(X509Certificate holder) {
+        return new Tls(folder, holder, lastRead, credentials);
     }
 
     /** What a connection must send first, if it acts for another. */

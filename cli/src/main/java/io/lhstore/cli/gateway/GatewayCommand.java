@@ -29,7 +29,7 @@ public final class GatewayCommand implements Runnable {
     public void run() {
         Address address = Address.parse(listen);
         Tls tls = cluster.tls().map(Tls::load).orElse(null);
-        try (Callers callers = new Callers(cluster.builder());
+        try (Callers callers = new Callers(cluster.builder(), cluster.timeout());
                 HttpService service = HttpService.start(address, tls, new Routes(callers))) {
             System.out.println("listening on " + (tls == null ? "http://" : "https://") + address);
             service.awaitClose();

@@ -44,10 +44,7 @@ public abstract sealed class Driver permits Lane, Session {
     final <T> CompletableFuture<T> submit(Function<Engine, CompletableFuture<T>> call, long limitMillis) {
         StackRoom.require();
         Session session = session();
-        session.checkOpen();
-        Errand.Promised<T> errand = new Errand.Promised<>(session, call, limitMillis);
-        session.post(errand);
-        return errand.answer;
+        return session.begin(new Errand.Promised<>(session, call, limitMillis)).answer;
     }
 
     /** Waits for the result. An error is thrown as itself, with the waiter's stack in place of the event loop's. */

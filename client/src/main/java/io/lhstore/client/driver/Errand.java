@@ -19,6 +19,9 @@ abstract sealed class Errand<T> implements Consumer<Engine>, BiConsumer<T, @Null
     private final Function<Engine, CompletableFuture<T>> call;
     private final long limitMillis;
 
+    /** What its caller had left as it made the call. */
+    long patienceMillis = UNWATCHED;
+
     /** In the session's time. 0 until it has reached the engine. */
     long dueAt;
 
@@ -42,7 +45,7 @@ abstract sealed class Errand<T> implements Consumer<Engine>, BiConsumer<T, @Null
         dueAt = session.stepMillis() + limitMillis;
         session.errands.add(this);
         try {
-            call.apply(engine).whenComplete(this);
+            engine.beginWithin(patienceMillis, call).whenComplete(this);
         } catch (RuntimeException e) {
             accept(null, e);
         }

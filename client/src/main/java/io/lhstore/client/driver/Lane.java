@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One of a store's engines, for as long as the store is open: when its {@link Session} is lost, the next call opens another. */
@@ -30,6 +31,9 @@ final class Lane extends Driver {
     /** By {@link System#nanoTime}. From then on, a large value is packed only after an answer from a node. */
     volatile long compressionKnownUntil = System.nanoTime();
 
+    /** See {@code Store.Builder.patience}. */
+    final LongSupplier patience;
+
     final KnownCluster cluster;
     private final @Nullable Tls tls;
     private final @Nullable Address agent;
@@ -41,7 +45,8 @@ final class Lane extends Driver {
     /** Of the sessions that are over. */
     private volatile Statistics earlier = new Statistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1);
 
-    Lane(KnownCluster cluster, @Nullable Tls tls, @Nullable Address agent, Options options) {
+    Lane(KnownCluster cluster, @Nullable Tls tls, @Nullable Address agent, Options options, LongSupplier patience) {
+        this.patience = patience;
         this.cluster = cluster;
         this.tls = tls;
         this.agent = agent;

@@ -10,6 +10,7 @@ import io.lhstore.transport.Tls;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * transaction stays in the lane where it began.
  */
 public final class Lanes {
+    /** The patience of callers that have no deadline but the store's. */
+    public static final LongSupplier PATIENT = () -> Errand.UNWATCHED;
+
     private static final int MOST = Math.min(4, ClientLoop.COUNT);
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -25,6 +29,7 @@ public final class Lanes {
     private final @Nullable Tls tls;
     private final @Nullable Address agent;
     private final Options options;
+    private final LongSupplier patience;
     private volatile List<Lane> all;
     private volatile int inUse = 1;
     private volatile long reviewedAt = System.nanoTime();
@@ -32,18 +37,24 @@ public final class Lanes {
     private boolean closed;
 
     public Lanes(List<Address> addresses, @Nullable Tls tls, @Nullable Address agent, Options options) {
-        this(addresses, 0, tls, agent, options);
+        this(addresses, 0, tls, agent, options, PATIENT);
     }
 
     /** @param generation that of the cluster which is wanted, or 0 for the first that answers */
     public Lanes(
-            List<Address> addresses, long generation, @Nullable Tls tls, @Nullable Address agent, Options options) {
+            List<Address> addresses,
+            long generation,
+            @Nullable Tls tls,
+            @Nullable Address agent,
+            Options options,
+            LongSupplier patience) {
+        this.patience = patience;
         this.cluster =
                 new KnownCluster(addresses.stream().map(Address::toString).toList(), generation);
         this.tls = tls;
         this.agent = agent;
         this.options = options;
-        this.all = List.of(new Lane(cluster, tls, agent, options));
+        this.all = List.of(new Lane(cluster, tls, agent, options, patience));
         Threads.countStores(1);
     }
 
@@ -77,7 +88,7 @@ public final class Lanes {
 
     private void use(int lanes) {
         if (all.size() < lanes) {
-            all = Stream.concat(all.stream(), Stream.of(new Lane(cluster, tls, agent, options)))
+            all = Stream.concat(all.stream(), Stream.of(new Lane(cluster, tls, agent, options, patience)))
                     .toList();
         }
         all.forEach(lane -> lane.shareAmong(lanes));

@@ -88,8 +88,14 @@ final class Session extends Driver {
 
     /** If this throws, the call has not begun. */
     <T> Errand.Awaited<T> begin(Function<Engine, CompletableFuture<T>> call, long limitMillis) {
+        return begin(new Errand.Awaited<>(this, call, limitMillis));
+    }
+
+    <E extends Errand<?>> E begin(E errand) {
         checkOpen();
-        return beginAnyway(call, limitMillis);
+        errand.patienceMillis = lane.patience.getAsLong();
+        post(errand);
+        return errand;
     }
 
     /** Also while the store closes. */

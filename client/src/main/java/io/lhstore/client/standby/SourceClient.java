@@ -29,7 +29,8 @@ public final class SourceClient implements AutoCloseable {
                 source.getGeneration(),
                 tls,
                 null,
-                Options.DEFAULT.with(new ClientTag("lhstore-standby", "", true)));
+                Options.DEFAULT.with(new ClientTag("lhstore-standby", "", true)),
+                Lanes.PATIENT);
     }
 
     /** Gives an {@link #answer}, whatever happens. */

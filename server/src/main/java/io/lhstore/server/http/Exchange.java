@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +16,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caller absent without TLS
  * @param room must be told of what is fetched for the answer
+ * @param arrivedNanos by {@link System#nanoTime}
+ * @param isAwaited whether the caller is still connected
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Exchange(
-        String method, String uri, byte[] body, @Nullable X509Certificate caller, Room.Share room) {
+        String method,
+        String uri,
+        byte[] body,
+        @Nullable X509Certificate caller,
+        Room.Share room,
+        long arrivedNanos,
+        BooleanSupplier isAwaited) {
     /** A status, and a body of that media type. */
     public record Answer(int status, String type, byte[] body) {}
 

@@ -41,6 +41,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
     private @Nullable HttpRequest head;
     private boolean isAnswering;
+    private boolean isSending;
     private boolean isRefused;
 
     HttpConnection(HttpService.Api api, InetSocketAddress listen, Room room) {
@@ -82,10 +83,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void begin(ChannelHandlerContext context, HttpRequest request) {
         head = request;
+        String unsupported = WriteHeaders.problem(request);
         if (isFromWebPage(request.headers())) {
             refuse(context, 403, "web pages may not call the gateway");
         } else if (context.pipeline().get(SslHandler.class) == null && !LocalCallers.isMeantFor(listen, request)) {
             refuse(context, 403, "use the gateway's loopback address");
+        } else if (unsupported != null) {
+            refuse(context, 400, unsupported);
         } else if (HttpUtil.getContentLength(request, 0L) > HttpService.BODY_BYTES) {
             refuse(context, 413, TOO_LARGE);
         } else if (HttpUtil.is100ContinueExpected(request)) {
@@ -106,12 +110,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 request.uri(),
                 body.toByteArray(),
                 tls == null ? null : Tls.otherSide(tls),
-                room);
+                room,
+                System.nanoTime(),
+                context.channel()::isActive);
         body = new ByteArrayOutputStream();
         isAnswering = true;
         context.channel().config().setAutoRead(false);
         boolean keepAlive = HttpUtil.isKeepAlive(request);
-        Thread.startVirtualThread(() -> {
+        Thread answering = Thread.ofVirtual().unstarted(() -> {
             try {
                 Exchange.Answer answer = api.answer(exchange);
                 room.shrinkTo(answer.body().length);
@@ -123,11 +129,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 throw failure;
             }
         });
+        // After a pause of this process, the connection's end may have come with the request. That is read first.
+        context.executor().execute(answering::start);
     }
 
     private void send(ChannelHandlerContext context, FullHttpResponse response, boolean keepAlive) {
         isAnswering = false;
+        isSending = true;
         context.writeAndFlush(response).addListener(sent -> {
+            isSending = false;
             room.shrinkTo(0);
             if (keepAlive && sent.isSuccess()) {
                 context.channel().config().setAutoRead(true);
@@ -165,7 +175,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && !isAnswering) {
+        // Netty's first event comes whatever progress a write has made.
+        if (event instanceof IdleStateEvent idle && !isAnswering && !(isSending && idle.isFirst())) {
             context.close();
         }
     }

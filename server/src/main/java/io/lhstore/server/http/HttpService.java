@@ -44,6 +44,10 @@ public final class HttpService implements AutoCloseable {
 
     /** Returns once it listens. */
     public static HttpService start(Address listen, @Nullable Tls tls, Api api) {
+        return start(listen, tls, api, IDLE_SECONDS);
+    }
+
+    static HttpService start(Address listen, @Nullable Tls tls, Api api, int idleSeconds) {
         InetSocketAddress socket = LocalCallers.resolve(listen, tls != null);
         Room room = new Room(Runtime.getRuntime().maxMemory());
         HttpService service = new HttpService();
@@ -53,7 +57,7 @@ public final class HttpService implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS));
+                        channel.pipeline().addLast(new IdleStateHandler(true, 0, 0, idleSeconds, TimeUnit.SECONDS));
                         if (tls != null) {
                             channel.pipeline().addLast(tls.accepting(channel));
                         }

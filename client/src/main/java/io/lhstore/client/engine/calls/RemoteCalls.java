@@ -211,7 +211,8 @@ public final class RemoteCalls extends Calls {
                 fail(
                         call,
                         new RefusedException(
-                                "this store's cluster has been replaced: its addresses now lead to another. To use that one, open a new store"));
+                                "this store's cluster has been replaced: its addresses now lead to another. To use that one, open a new store",
+                                RefusedException.REPLACED));
             } else if (call.peer == peer && call.request.hasInspect()) {
                 // That the node can't be reached is the answer.
                 fail(call, new UnavailableException(peer.address + ": " + reason));
