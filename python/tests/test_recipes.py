@@ -170,6 +170,27 @@ def test_a_fold_that_passes_its_deadline_is_halved(store, row, monkeypatch):
         store.observers.drop(row)
 
 
+def test_a_merge_function_that_returns_none_fails_and_loses_nothing(store, row):
+    calls = []
+
+    def merge(first, second):
+        calls.append(first)
+        return first + second if len(calls) > 1 else None
+
+    combiner = MergingCombiner(store, row, int, merge, 1)
+    combiner.define()
+    try:
+        with store.begin() as tx:
+            combiner.add(tx, {(row, "n"): 1})
+            combiner.add(tx, {(row, "n"): 2})
+            tx.commit()
+        with combiner.run():
+            store.observers.await_idle(120)
+    finally:
+        store.observers.drop(row)
+    assert store.transact(lambda tx: combiner.get(tx, row, "n")) == 3
+
+
 @pytest.mark.parametrize(
     ("kind", "merge", "additions", "stored"),
     [

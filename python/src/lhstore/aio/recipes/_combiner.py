@@ -103,11 +103,14 @@ class MergingCombiner(Queues[T, Merged[T]]):
         return self._decode(record[at + 2 : end]), end
 
     def _merge(self, first: T, second: T) -> T:
-        return self._function(first, second)
+        if (merged := self._function(first, second)) is None:
+            # It would pass for a key that has no value and gets none, and so lose its additions.
+            raise TypeError("the merge function returned None")
+        return merged
 
     def _write(self, attempt: Attempt, table: Table, key: Key, stored: bytes | None, amount: T) -> Merged[T] | None:
         before = None if stored is None else self._decode(stored)
-        after = amount if before is None else self._function(before, amount)
+        after = amount if before is None else self._merge(before, amount)
         # Java spells some fractions differently, so the bytes of an unchanged value may differ.
         if after == before:
             return None
