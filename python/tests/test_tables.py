@@ -85,6 +85,24 @@ def test_a_record_of_additions_is_too_short_to_be_misread_by_a_worker_without_ta
         assert max(len(record) for _, record in tx.list(f"combiner:{row}:0")) < 1 << 15
 
 
+def test_a_name_is_refused_to_additions_and_snapshots_that_meant_a_dropped_table(store, command, row):
+    command("table", "create", "stats")
+    store.table("stats")
+    hits = recipes.Combiner(store, row)
+    hits.define()
+    with store.snapshot() as before:
+        before.timestamp()
+        command("table", "drop", "stats")
+        command("table", "create", "stats")
+
+        with pytest.raises(lhstore.RefusedError, match="has been dropped"):
+            store.transact(lambda tx: hits.add(tx, {(row, "hits"): 1}, table="stats"))
+        store.table("stats")
+        with pytest.raises(lhstore.TooOldError, match="created again"):
+            before.get(row, table="stats")
+    store.observers.drop(row)
+
+
 def test_a_table_that_is_made_again_is_a_new_one(cluster, store, command, row):
     with pytest.raises(lhstore.RefusedError, match="no table named again"):
         store.transact(lambda tx: tx.put(row, "", b"", table="again"))

@@ -305,7 +305,7 @@ final class BackupJob {
             written.add(new Contents.Part(part.getFile(), part.getSha256(), part.getKeys()));
             part.getGapsList().forEach(gap -> gaps.add(Gap.decode(gap)));
         }
-        Layout layout = store.admin().copying().layout();
+        Layout layout = currentLayout();
         if (earlier != null) {
             earlier.requireToFollow(plan.cluster(), RecoveryPlans.id(layout.recovery()));
         }
@@ -322,8 +322,11 @@ final class BackupJob {
                 millis,
                 gaps.list().stream().map(Gap::encoded).toList(),
                 layout.parameters().getRevokedList(),
-                ExpiryRules.in(layout.jobs()).stream().map(ExpiryRule::of).toList(),
-                currentLayout().catalog().at(plan.timestamp()).stream()
+                ExpiryRules.at(plan.timestamp(), layout).stream()
+                        .map(ExpiryRule::of)
+                        .toList(),
+                layout.catalog().at(plan.timestamp()).stream()
+                        .filter(table -> !table.getCleared())
                         .map(SavedTable::of)
                         .toList(),
                 results.stream()

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -147,6 +148,33 @@ public final class CombinerQueues {
         } catch (RuntimeException garbled) {
             return false;
         }
+    }
+
+    /** The first named table that a stored record adds to and that passes the test, or else the default one. A parked or garbled record has none. */
+    public static long firstTable(ByteString stored, LongPredicate test) {
+        try {
+            byte[] record = StoredValues.unpack(stored);
+            ByteBuffer rest = ByteBuffer.wrap(record, 0, isParked(record) ? 0 : record.length);
+            Form form = Form.read(rest);
+            while (rest.hasRemaining()) {
+                // As in readKey, but with no copies and no hash, since every addition comes by.
+                short length = rest.getShort();
+                long table = length < 0 ? rest.getLong(rest.position()) : TableIds.DEFAULT;
+                if (table != TableIds.DEFAULT && test.test(table)) {
+                    return table;
+                }
+                skip(rest, length & Short.MAX_VALUE);
+                skip(rest, Short.toUnsignedInt(rest.getShort()));
+                skip(rest, form == Form.INTEGERS ? Long.BYTES : Short.toUnsignedInt(rest.getShort()));
+            }
+            return TableIds.DEFAULT;
+        } catch (RuntimeException garbled) {
+            return TableIds.DEFAULT;
+        }
+    }
+
+    private static void skip(ByteBuffer record, int length) {
+        record.position(record.position() + length);
     }
 
     /** Reads an {@link Form#addition} up to its amount. */

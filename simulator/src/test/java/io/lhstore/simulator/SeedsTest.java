@@ -69,7 +69,11 @@ class SeedsTest {
     void theFirstSeedsWithTablesPass() {
         assertThat(passing(Simulation.FIRST_TABLED_SEED, 12).totals())
                 .containsKeys(
-                        "transactions in tables", "transactions refused a dropped table", "dropped tables found empty");
+                        "transactions in tables",
+                        "transactions refused a dropped table",
+                        "additions refused a dropped table",
+                        "snapshots refused a table that was made again",
+                        "dropped tables found empty");
     }
 
     @Test

@@ -13,7 +13,6 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Loops;
-import io.lhstore.protocol.table.TableCheck;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -65,7 +64,7 @@ final class StepRouter implements Step.Door, StepReader.Listener {
     /** Returns false if the router has to see to it. */
     boolean fromClient(long connection, Request request) {
         Step step = Step.of(request);
-        if (step == null || Screening.refusal(request, Source.CLIENT, context.self(), context.layout) != null) {
+        if (step == null || Screening.refusal(request, Source.CLIENT, context) != null) {
             return false;
         }
         step.peer = connection;
@@ -116,7 +115,7 @@ final class StepRouter implements Step.Door, StepReader.Listener {
 
     private boolean serveAt(int bucket, Step step) {
         Replica replica = directory.leading(bucket, Keys.position(step.key));
-        if (replica == null || TableCheck.refusal(step.key, context.layout) != null || !admission.enter(step)) {
+        if (replica == null || context.tables.refusal(step.key, step.timestamp) != null || !admission.enter(step)) {
             return false;
         } else if (replica.serve(step, this)) {
             return true;

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Users' tables, as one version of the placement table lists them. Immutable. */
 public final class Catalog {
@@ -17,9 +19,23 @@ public final class Catalog {
     /** The ids of those that exist, sorted. */
     private final long[] ids;
 
+    /** The {@link #namesakeUntil} of each of those. */
+    private final long[] namesakes;
+
     public Catalog(TableSet set) {
         this.set = set;
-        ids = existing().stream().mapToLong(TableEntry::getId).sorted().toArray();
+        List<TableEntry> byId = existing().stream()
+                .sorted(Comparator.comparingLong(TableEntry::getId))
+                .toList();
+        // An entry that release 0.7.0 made does not say that it had a namesake.
+        Set<String> dropped = set.getEntriesList().stream()
+                .filter(table -> !exists(table))
+                .map(TableEntry::getName)
+                .collect(Collectors.toSet());
+        ids = byId.stream().mapToLong(TableEntry::getId).toArray();
+        namesakes = byId.stream()
+                .mapToLong(table -> dropped.contains(table.getName()) ? table.getCreated() : table.getNamesakeUntil())
+                .toArray();
     }
 
     public TableSet set() {
@@ -43,7 +59,7 @@ public final class Catalog {
     }
 
     /** Whether a later version may have it. */
-    boolean isTooOldFor(long id) {
+    public boolean isTooOldFor(long id) {
         return TableIds.isValid(id) && TableIds.serial(id) > set.getLastSerial();
     }
 
@@ -68,18 +84,15 @@ public final class Catalog {
                 : withId(id).map(TableEntry::getName).orElse(TableIds.text(id));
     }
 
-    /** Whether the table's name meant another table at some time from that timestamp on. */
-    boolean hasReplacedOneSince(long id, long timestamp) {
-        return withId(id)
-                .filter(table -> timestamp <= table.getCreated())
-                .filter(table -> set.getEntriesList().stream()
-                        .anyMatch(other -> !exists(other) && other.getName().equals(table.getName())))
-                .isPresent();
+    /** Up to this timestamp, the name of that existing table may have meant another. 0 if it never did. */
+    public long namesakeUntil(long id) {
+        int index = id == TableIds.DEFAULT ? -1 : Arrays.binarySearch(ids, id);
+        return index < 0 ? 0 : namesakes[index];
     }
 
     /**
      * The tables of a snapshot that is older than this catalog, and still readable. The dropped ones are among them, since
-     * it may have some of their keys.
+     * it may have some of their keys unless they are cleared.
      */
     public List<TableEntry> at(long snapshot) {
         return set.getEntriesList().stream()
@@ -88,9 +101,16 @@ public final class Catalog {
                         .setId(table.getId())
                         .setName(table.getName())
                         .setCreated(table.getCreated())
+                        .setNamesakeUntil(Math.max(table.getNamesakeUntil(), namesakeUntil(table.getId())))
                         .setDropped(table.getDropped() < snapshot ? table.getDropped() : 0)
+                        .setCleared(isClearedAt(table, snapshot))
+                        .setEnded(isClearedAt(table, snapshot) ? table.getEnded() : 0)
                         .build())
                 .toList();
+    }
+
+    private static boolean isClearedAt(TableEntry table, long snapshot) {
+        return table.getCleared() && table.getEnded() < snapshot;
     }
 
     /** Whether that snapshot has any but the default table. */

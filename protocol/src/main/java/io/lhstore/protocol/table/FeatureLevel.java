@@ -55,6 +55,9 @@ public final class FeatureLevel {
     /** From here on, a feed remembers where it was skipped to, and never goes back beyond that. */
     public static final int FEED_SKIPS = 8;
 
+    /** From here on, all nodes read in a table's own entry whether it had a namesake. */
+    public static final int NAMESAKES = 8;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

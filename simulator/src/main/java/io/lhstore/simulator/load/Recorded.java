@@ -16,10 +16,12 @@ import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.reads.CountRound;
 import io.lhstore.client.engine.reads.Reads;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.StoredValues;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -28,6 +30,7 @@ import io.lhstore.protocol.wire.ScanPart;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -307,6 +310,17 @@ public final class Recorded {
         } else {
             writes.put(encode(key), ByteString.copyFromUtf8(value));
         }
+        return this;
+    }
+
+    /** Queues an addition to that key. The history does not hear of it, so the commit must be one that fails. */
+    Recorded addTo(String key, long number) {
+        byte[] column =
+                ByteBuffer.allocate(CombinerQueues.COLUMN_BYTES).putLong(number).array();
+        byte[] record = CombinerQueues.Form.INTEGERS.addition(encode(key), new byte[Long.BYTES]);
+        writes.put(
+                Keys.encode(CombinerQueues.row("sums", 0), column),
+                ByteString.copyFrom(new byte[] {StoredValues.PLAIN}).concat(ByteString.copyFrom(record)));
         return this;
     }
 

@@ -23,10 +23,12 @@ import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,9 @@ public final class Tabling {
     private final Set<String> threatened = new HashSet<>();
 
     private final Set<Long> dropped = new HashSet<>();
+
+    /** For each table, a snapshot at which its name is known to have meant it. */
+    private final Map<Long, Long> meantAt = new HashMap<>();
 
     /** Replaced after a failure, since all the nodes that it knows may be gone. */
     private Worker worker;
@@ -147,6 +152,7 @@ public final class Tabling {
         return learn(orders)
                 .thenCompose(catalog -> engine.timestamp().thenCompose(now -> {
                     Optional<TableEntry> existing = catalog.named(name);
+                    existing.ifPresent(table -> meantAt.putIfAbsent(table.getId(), now));
                     TableOrder.Builder order =
                             TableOrder.newBuilder().setName(name).setNow(now);
                     existing.ifPresentOrElse(
@@ -187,7 +193,42 @@ public final class Tabling {
                     Stream.generate(() -> dice.pick(usable)).limit(2).distinct().toList();
             launch(user -> judged(tables, use(user, tables)), () -> {});
         }
+        if (!dropped.isEmpty() && worker.hasRoom() && dice.chance(0.2)) {
+            long old =
+                    dice.pick(known.keySet().stream().filter(dropped::contains).toList());
+            launch(user -> dice.chance(0.5) ? addTo(user, old) : readSuccessor(user, old), () -> {});
+        }
         world.after(dice.nextLong(2 * gap), () -> work(gap));
+    }
+
+    private CompletableFuture<?> addTo(Worker user, long old) {
+        Recorded txn = Recorded.begin(user.client, false).addTo(Recorded.in(old) + "row/", ++values);
+        return judged(List.of(old), txn.commit().whenComplete((_, _) -> txn.close()))
+                .thenRun(() -> world.count("additions refused a dropped table", 1));
+    }
+
+    /** By the name, at a snapshot in which that meant the old table. */
+    private CompletableFuture<?> readSuccessor(Worker user, long old) {
+        long successor = known.keySet().stream()
+                .filter(table -> Objects.equals(known.get(table), known.get(old)))
+                .toList()
+                .getLast();
+        long snapshot = meantAt.getOrDefault(old, 0L);
+        if (dropped.contains(successor)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<String> key = List.of(Recorded.in(successor) + "row/");
+        return judged(
+                        List.of(successor),
+                        user.readAt(snapshot, (_, txn) -> txn.get(key))
+                                .thenRun(() -> Violation.unless(
+                                        false,
+                                        () -> "the snapshot " + snapshot + " was shown the successor of " + old)))
+                .whenComplete((_, failure) -> {
+                    if (String.valueOf(failure).contains("created again")) {
+                        world.count("snapshots refused a table that was made again", 1);
+                    }
+                });
     }
 
     /** It touches each of the tables. */

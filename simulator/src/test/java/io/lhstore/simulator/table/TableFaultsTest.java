@@ -6,36 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.lhstore.checker.History;
 import io.lhstore.client.Key;
-import io.lhstore.client.engine.Orders;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.TableIds;
-import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.ScanFilter;
-import io.lhstore.protocol.wire.Table;
 import io.lhstore.protocol.wire.TableEntry;
-import io.lhstore.protocol.wire.TableOrder;
 import io.lhstore.simulator.Rescuer;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
-import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.script.Hold;
-import io.lhstore.simulator.script.LostSweepsScript;
 import io.lhstore.simulator.standby.Sites;
-import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.World;
@@ -43,14 +35,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
 /** Tables beside late commits, failovers, lagging nodes, a promotion and recoveries. */
 @NullMarked
-class TableFaultsTest extends LostSweepsScript {
+class TableFaultsTest extends TableScript {
     @Test
     void aCommitThatOutlastsTheDropsFirstSweepLeavesNothing() {
         retentionMillis = 2000;
@@ -127,10 +118,7 @@ class TableFaultsTest extends LostSweepsScript {
         // So that the sweep asks for its timestamps over the network.
         controlNodes = 3;
         start(3, 2);
-        Cluster standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
-        IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.ANY));
-        standby.init(cluster.layout.parameters().toBuilder());
-        world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
+        Cluster standby = anotherCluster();
         Sites sites = new Sites(cluster, standby, 40 * World.MILLI);
         store("old", keys(Recorded.in(create("pages")) + "site", 10));
         sites.start();
@@ -372,24 +360,6 @@ class TableFaultsTest extends LostSweepsScript {
                 "the dropped table is swept",
                 () -> cluster.layout.catalog().set().getEntriesList().stream()
                         .anyMatch(table -> table.getSwept() != 0));
-    }
-
-    private long create(String name) {
-        give(TableOrder.newBuilder().setName(name).setCreate(true));
-        Table header = await(on(someone, () -> new Orders(someone.engine, 5000).header()));
-        return new Catalog(header.getTables()).named(name).orElseThrow().getId();
-    }
-
-    private void drop(String name) {
-        give(TableOrder.newBuilder().setName(name).setDrop(true));
-    }
-
-    private void give(TableOrder.Builder order) {
-        give(AdminRequest.newBuilder().setTable(order.setNow(timestamp())));
-    }
-
-    private void give(AdminRequest.Builder order) {
-        await(on(someone, () -> new Orders(someone.engine, 30_000).give(order.build(), world.newDice())));
     }
 
     private List<ByteString> allKeys() {

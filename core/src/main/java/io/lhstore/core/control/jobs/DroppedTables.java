@@ -2,6 +2,7 @@ package io.lhstore.core.control.jobs;
 
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.SweepPlans;
@@ -49,20 +50,29 @@ final class DroppedTables {
         for (ClusterJob.Builder job : running) {
             SweepTask task = job.getSweep().getTask();
             if (!catalog.exists(task.getTable().getId()) && !task.getDropsTable() && !task.getAgain()) {
+                ExpiryRules.in(List.of(job.build())).forEach(this::keep);
                 var _ = sweeps.stop(job, SweepPlans.isRule(task) ? "" : "its table was dropped");
             }
         }
-        for (TableEntry table : catalog.set().getEntriesList()) {
+        for (TableEntry table : tables.catalog().set().getEntriesList()) {
             if (!Catalog.exists(table)) {
                 clear(table, jobs);
             }
         }
     }
 
+    /** A backup of an earlier snapshot has the table, and so must have its rules. */
+    private void keep(SweepTask rule) {
+        tables.catalog()
+                .withId(rule.getTable().getId())
+                .ifPresent(table -> tables.put(
+                        table.toBuilder().addRules(rule.toByteString()).build()));
+    }
+
     private void clear(TableEntry table, Jobs jobs) {
         if (table.getCleared()) {
-            if (layout.deletionsFrom() > table.getEnded()) {
-                tables.remove(table.getId());
+            if (tables.mayForget(table)) {
+                tables.forget(table);
             }
         } else if (table.getJob() != 0) {
             follow(
@@ -91,7 +101,8 @@ final class DroppedTables {
         if (job == null || (!SweepPlans.isRunning(job) && job.getSweep().getStage() == SweepPlan.Stage.STOPPING)) {
             tables.put(table.toBuilder().clearJob().build());
         } else if (!SweepPlans.isRunning(job)) {
-            tables.put(table.toBuilder()
+            // The second sweep has waited until no snapshot had the table.
+            tables.put((table.getSwept() != 0 ? table.toBuilder().clearRules() : table.toBuilder())
                     .clearJob()
                     .setSwept(job.getSweep().getTimestamp())
                     .setCleared(table.getSwept() != 0 || Plants.isOn("drop-sweeps-once"))

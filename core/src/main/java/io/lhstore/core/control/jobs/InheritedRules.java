@@ -17,17 +17,15 @@ import org.jspecify.annotations.Nullable;
  * just brought back, and the source may have dropped a rule since it was last heard.
  */
 final class InheritedRules {
-    /** Every delta of the table carries them. */
-    private static final int MOST = 64;
-
     private InheritedRules() {}
 
     /** Returns why a restore can't bring these, or null. */
     static @Nullable String objection(List<SweepTask> inherited, List<ClusterJob> jobs) {
         if (!inherited.stream().allMatch(SweepPlans::isRule)) {
             return "a restore brings no sweeps but expiry rules";
-        } else if (!inherited.isEmpty() && ExpiryRules.in(jobs).size() + inherited.size() > MOST) {
-            return "with the backup's, the cluster would have over " + MOST + " expiry rules: drop some of its own";
+        } else if (!inherited.isEmpty() && ExpiryRules.in(jobs).size() + inherited.size() > ExpiryRules.MOST) {
+            return "with the backup's, the cluster would have over " + ExpiryRules.MOST
+                    + " expiry rules: drop some of its own";
         }
         return inherited.stream()
                 .map(SweepPlans::problem)

@@ -177,6 +177,7 @@ final class RestorePhases implements JobKind {
     public void finish(ClusterJob.Builder job) {
         if (job.getRestore().hasStandby()) {
             var _ = promote(job);
+            tables.clearAgainFrom(StandbyPlans.whole(job));
             List<Long> kept = hearing.oracleShowsNone ? heldSnapshots(job) : List.of();
             job.getRestoreBuilder()
                     .getStandbyBuilder()
@@ -257,7 +258,7 @@ final class RestorePhases implements JobKind {
             plan.getTablesList().forEach(table -> tables.remove(table.getId()));
         }
         if (plan.hasStandby() && plan.getStandby().hasWhole()) {
-            tables.replace(List.of());
+            tables.replace(List.of(), 0);
         }
         plan.setPhase(Phase.UNDOING);
         job.setFailure(failure);

@@ -106,7 +106,7 @@ final class StandbyLoading {
                 job.clearTrouble();
                 isRecovered = false;
             }
-            tables.replace(plan.getNext().getTablesList());
+            tables.replace(plan.getNext().getTablesList(), plan.getNext().getTimestamp());
             plan.getNextBuilder().clearTables();
             rounds.complete();
         }

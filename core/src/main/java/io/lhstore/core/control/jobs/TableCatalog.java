@@ -2,6 +2,7 @@ package io.lhstore.core.control.jobs;
 
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.table.TableCheck;
@@ -10,9 +11,10 @@ import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.TableEntry;
 import io.lhstore.protocol.wire.TableOrder;
 import io.lhstore.protocol.wire.TableRef;
-import io.lhstore.protocol.wire.TableSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,15 @@ public final class TableCatalog {
     /** Every delta of the placement table carries them, and as many dropped ones. */
     static final int MOST = 256;
 
+    /** Beyond so many, dropped tables don't wait for the lists of changes. */
+    private static final int FEW_DROPPED = MOST / 2;
+
+    private final Layout layout;
     private final RandomGenerator random;
     private Catalog catalog;
 
     public TableCatalog(Layout layout, RandomGenerator random) {
+        this.layout = layout;
         this.random = random;
         catalog = layout.catalog();
     }
@@ -51,8 +58,16 @@ public final class TableCatalog {
             return "there is a table named " + name + " already";
         } else if (catalog.existing().size() >= MOST) {
             return "a cluster has at most " + MOST + " tables";
-        } else if (catalog.set().getEntriesCount() >= 2 * MOST) {
-            return "too many tables were dropped lately: wait until their keys have left all snapshots, holds and feeds";
+        } else if (catalog.set().getEntriesList().stream()
+                        .mapToInt(table -> 1 + table.getRulesCount())
+                        .sum()
+                >= 2 * MOST) {
+            return "too many tables were dropped lately: wait until their keys have left all snapshots"
+                    + layout.holds().stream()
+                            .filter(hold -> !hold.getDeletionsOnly())
+                            .findFirst()
+                            .map(hold -> ", which the hold " + hold.getName() + " keeps")
+                            .orElse("");
         }
         // No snapshot may have two tables of one name.
         long created = catalog.set().getEntriesList().stream()
@@ -60,12 +75,28 @@ public final class TableCatalog {
                 .mapToLong(TableEntry::getDropped)
                 .reduce(now, Math::max);
         long id = TableIds.next(catalog.set().getLastSerial(), now, random);
-        put(TableEntry.newBuilder()
+        put(withNamesake(TableEntry.newBuilder()
                 .setId(ordered ? TableIds.ordered(id) : id)
                 .setName(name)
                 .setCreated(created)
-                .build());
+                .build()));
         return null;
+    }
+
+    /** Notes in the entry what this catalog knows of earlier tables of its name, which may then leave. */
+    private TableEntry withNamesake(TableEntry table) {
+        long until;
+        if (catalog.withId(table.getId()).isPresent()) {
+            until = catalog.namesakeUntil(table.getId());
+        } else if (catalog.set().getEntriesList().stream()
+                .anyMatch(other -> other.getName().equals(table.getName()))) {
+            until = table.getCreated();
+        } else {
+            until = Math.min(table.getCreated(), catalog.set().getForgottenUntil());
+        }
+        return table.toBuilder()
+                .setNamesakeUntil(Math.max(until, table.getNamesakeUntil()))
+                .build();
     }
 
     private @Nullable String drop(String name, long now) {
@@ -114,9 +145,44 @@ public final class TableCatalog {
                 : null;
     }
 
-    /** For a standby, which has its source's tables and no others. */
-    void replace(List<TableEntry> tables) {
-        set(tables);
+    /** For a standby, which has the tables of its source's snapshot and no others. Its readers may be further behind than the source's. */
+    void replace(List<TableEntry> tables, long snapshot) {
+        Set<Long> ids = tables.stream().map(TableEntry::getId).collect(Collectors.toSet());
+        if (catalog.set().getEntriesList().stream().anyMatch(table -> !ids.contains(table.getId()))) {
+            noteForgotten(snapshot);
+        }
+        set(tables.stream()
+                .map(table -> Catalog.exists(table) ? withNamesake(table) : table)
+                .toList());
+    }
+
+    /** For a promotion, which may have gone back to a snapshot that still has the keys of a cleared table. */
+    void clearAgainFrom(long snapshot) {
+        catalog.set().getEntriesList().stream()
+                .filter(table -> table.getCleared() && table.getEnded() >= snapshot)
+                .forEach(table ->
+                        put(table.toBuilder().clearCleared().clearEnded().build()));
+    }
+
+    /** Whether no snapshot has the keys of that cleared table, and its entry is not worth keeping for a list of changes. */
+    boolean mayForget(TableEntry table) {
+        // A node of an earlier level knows of a namesake only by its entry.
+        return layout.deletionsFrom() > table.getEnded()
+                || (layout.safePoint() > table.getEnded()
+                        && layout.featureLevel() >= FeatureLevel.NAMESAKES
+                        && catalog.set().getEntriesCount() - catalog.existing().size() > FEW_DROPPED);
+    }
+
+    void forget(TableEntry dropped) {
+        catalog.named(dropped.getName()).map(this::withNamesake).ifPresent(this::put);
+        noteForgotten(dropped.getEnded());
+        remove(dropped.getId());
+    }
+
+    private void noteForgotten(long until) {
+        catalog = new Catalog(catalog.set().toBuilder()
+                .setForgottenUntil(Math.max(until, catalog.set().getForgottenUntil()))
+                .build());
     }
 
     /** An older table that isn't listed is gone from now on. Nodes would else wait for news of it. */
@@ -143,7 +209,8 @@ public final class TableCatalog {
         long lastSerial = tables.stream()
                 .mapToLong(table -> TableIds.serial(table.getId()))
                 .reduce(catalog.set().getLastSerial(), Math::max);
-        catalog = new Catalog(TableSet.newBuilder()
+        catalog = new Catalog(catalog.set().toBuilder()
+                .clearEntries()
                 .addAllEntries(tables)
                 .setLastSerial(lastSerial)
                 .build());
