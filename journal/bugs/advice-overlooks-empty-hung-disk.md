@@ -10,6 +10,6 @@
 **Cause.** `Outages.whyNoLeader` counts a disk that hangs as down, and gives the advice for an emptied replica only if none is down, or the group has a bench.
 The simulated operator trusts disks only on that advice, so the run never ended.
 
-**Open.** The advice for an emptied replica should also be given if only emptied ones are down.
+**Fix.** That of [its sibling](two-slow-disks-of-four.md).
 
-**Test.** `WaitAdviceTest.soDoesWhatItSaysOfAHungDiskThatIsEmptyToo` is expected to fail.
+**Test.** `WaitAdviceTest.soDoesWhatItSaysOfAHungDiskThatIsEmptyToo`.

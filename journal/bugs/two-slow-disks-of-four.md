@@ -14,12 +14,12 @@
 3. From then on all four granted pre-votes: two proven, one restarted and one emptied. A quorum of four takes three proven or four intact. So the [restart rule](../../docs/promises.md#the-restart-rule) waits for `node trust 3`, on fast disks too.
 4. `Outages.whyNoLeader` counts a stuck disk as down. With two of four it reports a majority down, before it looks at who restarted. The simulated operator trusts only on advice, and the disks stay slow until every group has a leader.
 
-This is a sibling of [an open bug](advice-overlooks-empty-hung-disk.md), in an earlier branch. The fix that is proposed there would miss it, since node 1 is stuck and not empty.
+This is a sibling of [another bug](advice-overlooks-empty-hung-disk.md), in an earlier branch. The fix that was first proposed for that would miss it, since node 1 is stuck and not empty.
 
 **A wrong guess.** That the slow votes kept the election from ending. No vote was asked for after 13.1 s.
 
-**Open.** [A patch](two-slow-disks-of-four.patch) names the trust if every voter answers, there is no bench, and they could not elect even with sound disks. It came too late for 0.7.0.
-With it, all of `WaitAdviceTest` passes, the tests of both bugs included. The seed passes too, with its disks still slow. No other test or seed was run with it, and no lint.
-It doesn't cover a group with a bench, or with a node that is really down.
+**Fix.** `status` names the trust if every voter answers, there is no bench, and they could not elect even with sound disks. It doesn't cover a group with a bench, or with a node that is really down.
 
-**Test.** `WaitAdviceTest.twoSlowDisksOfFourDoNotHideTheWaitBesideAnEmptiedOne` is expected to fail. It first checks that the wait outlasts the slowness, and that `status` then names the trust that ends it.
+**Test.** `WaitAdviceTest.twoSlowDisksOfFourDoNotHideTheWaitBesideAnEmptiedOne`.
+
+**Cost.** None.

@@ -23,7 +23,7 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 25746; 8008031 | bebfdbd7; c30eb61f | [Scans paged through notifications](scan-pages-through-notifications.md) for 100 and 175 s. Given that time, 8008031 then needs 500 s to copy its history in parts of 159 bytes. **Open.** | `ShelfFaultsTest.notificationsCostAScanNoPages` |
 | 1000000005015; 1000000000043 | a9fcb447; a5ace358 | A standby [could not follow a busy row](first-copy-stays-in-one-row.md). **Open.** | `BusyRowStandbyTest` |
 | 1750000000009; 1750007000917 | 91be7611; ee9e101f | Rows rotted on a standby's node. One other replica was behind, and the third was cut off until the disaster took both. A standby [does not fetch such keys from its source](recovered-standby-drops-sound-copy.md). **Open.** | `RecoveredStandbyTest.itFetchesFromItsSourceWhatNeitherHas` |
-| 20082 | 66c4da34 | [`status` overlooked that a disk which hangs was also empty.](advice-overlooks-empty-hung-disk.md) **Open.** | `WaitAdviceTest.soDoesWhatItSaysOfAHungDiskThatIsEmptyToo` |
+| 20082 | 66c4da34 | [`status` overlooked that a disk which hangs was also empty.](advice-overlooks-empty-hung-disk.md) Fixed in 0.8.0. | `WaitAdviceTest.soDoesWhatItSaysOfAHungDiskThatIsEmptyToo` |
 
 ## Mistakes of the simulator
 

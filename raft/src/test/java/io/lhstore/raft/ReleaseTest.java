@@ -2,6 +2,7 @@ package io.lhstore.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.Bench.Phase;
 import io.lhstore.protocol.wire.SharedVote;
 import io.lhstore.raft.SimulatedReplica.Disk;
@@ -81,6 +82,34 @@ class ReleaseTest extends BenchScript {
         returnWith(2, old);
 
         assertThat(commits(1, 2) || wins(1, 2)).isFalse();
+    }
+
+    /**
+     * The leader may hold the acknowledgement of a partner that has since been emptied, and has registered before this start,
+     * so that nobody told it of a twin. The partner's first process could then be elected without the entry.
+     */
+    @Test
+    void aStartCountsOnlyForEntriesFromAfterItHasRegistered() {
+        bench();
+        restart(2, replica(2).disk);
+        raft(1).repeatHeartbeat();
+        raft(1).leading().heartbeat();
+        answerOnce(2);
+        long earlier = raft(1).leading().propose(ByteString.copyFromUtf8("earlier"));
+        talk(1);
+
+        register(2);
+        answerOnce(2);
+
+        assertThat(raft(2).lastIndex()).isGreaterThanOrEqualTo(earlier);
+        assertThat(raft(1).commit()).isLessThan(earlier);
+        assertThat(commits(1, 2)).isTrue();
+    }
+
+    private void answerOnce(int follower) {
+        deliver(1, follower);
+        talk(follower);
+        deliver(follower, 1);
     }
 
     @Test

@@ -107,12 +107,25 @@ public final class Outages {
         if (down.stream().anyMatch(late::contains)) {
             return "no node that answered is the leader. It may be one that did not answer in time.";
         }
-        if (upWithout.applyAsInt(List.of()) < majority) {
-            return "unavailable, with a majority of the replicas down. " + bringBack(down) + "." + IF_GONE;
-        }
         List<Integer> blank = voters.stream()
                 .filter(id -> replicas.isBlank(group, id) || emptied.contains(id))
                 .toList();
+        List<Integer> trustable =
+                unproven.stream().filter(id -> !blank.contains(id)).toList();
+        // A node whose disk hangs still says what it has, so it is known already whether its answer would do.
+        if (!down.isEmpty()
+                && down.stream().allMatch(replicas::hangs)
+                && configuration.getBench().getPairCount() == 0
+                && !emptied.isEmpty()
+                && !trustable.isEmpty()
+                && !mayElect(group, configuration, down)) {
+            List<Integer> wanted =
+                    down.stream().filter(id -> !emptied.contains(id)).toList();
+            return awaitTrustBeside(emptied, trustable) + (wanted.isEmpty() ? "" : " " + bringBack(wanted) + " too.");
+        }
+        if (upWithout.applyAsInt(List.of()) < majority) {
+            return "unavailable, with a majority of the replicas down. " + bringBack(down) + "." + IF_GONE;
+        }
         List<Integer> doubted = unproven.stream()
                 .filter(id -> !blank.contains(id) && !down.contains(id))
                 .toList();
@@ -175,10 +188,7 @@ public final class Outages {
         }
         boolean trustHelps = down.isEmpty() ? !doubted.isEmpty() : pairHasDisks && !Collections.disjoint(pair, doubted);
         if (!mayElect && !emptied.isEmpty() && trustHelps) {
-            refillWaits = true;
-            return "waiting under the restart rule: " + replicas.nodes(emptied) + " came back empty while "
-                    + replicas.nodes(doubted) + " restarted, and a restarted disk could be an old copy that lacks"
-                    + " commits too. If one is, stop its node and see `lhstore recover`. Only" + trust(doubted);
+            return awaitTrustBeside(emptied, doubted);
         }
         if (mayElect
                 || upWithout.applyAsInt(emptied) > majority
@@ -200,6 +210,13 @@ public final class Outages {
                 + ", and a restarted disk could be an old copy. "
                 + (givenUp ? "Only" : bringBack(down) + "; or, only")
                 + trust(doubted);
+    }
+
+    private String awaitTrustBeside(List<Integer> emptied, List<Integer> doubted) {
+        refillWaits = true;
+        return "waiting under the restart rule: " + replicas.nodes(emptied) + " came back empty while "
+                + replicas.nodes(doubted) + " restarted, and a restarted disk could be an old copy that lacks"
+                + " commits too. If one is, stop its node and see `lhstore recover`. Only" + trust(doubted);
     }
 
     /** Whether the bench names the present control group. */
