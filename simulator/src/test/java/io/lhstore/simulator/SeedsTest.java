@@ -102,6 +102,12 @@ class SeedsTest {
                 .containsKeys("node releases", "survivors rolled back", "survivors emptied", "survivors twinned");
     }
 
+    @Test
+    void theFirstSeedsWithAnOldMinorityPass() {
+        assertThat(passing(AimedRuns.FIRST_OLD_MINORITY_SEED, 16).totals())
+                .containsKey("old disks of two of the control group");
+    }
+
     private static Campaign passing(long first, int seeds) {
         List<String> failures = new ArrayList<>();
         Campaign campaign = new Campaign(seeds, failures::add);

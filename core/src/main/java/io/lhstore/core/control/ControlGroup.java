@@ -37,7 +37,9 @@ public final class ControlGroup implements Machine {
     @Override
     public void apply(ByteString command, Replica replica) {
         if (!apply(withRetired(Messages.parse(Table.parser(), command)))) {
-            throw new IllegalStateException("a change does not follow table version " + layout.version());
+            throw new IllegalStateException("a change does not follow table version " + layout.version()
+                    + ". The control group may have gone on from an old copy of a disk, without changes that this node"
+                    + " has. Keep this folder, and see `lhstore recover`");
         }
     }
 

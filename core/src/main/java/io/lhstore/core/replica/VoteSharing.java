@@ -1,5 +1,7 @@
 package io.lhstore.core.replica;
 
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.NullMarked;
  * of its own, the two would have half of four votes, and they are often in one zone, on one machine or in one process.
  */
 @NullMarked
-record VoteSharing(Configuration before, List<Integer> wanted, Layout layout, Predicate<Integer> isHealthy) {
+record VoteSharing(int group, Configuration before, List<Integer> wanted, Layout layout, Predicate<Integer> isHealthy) {
     private enum Nearness {
         APART,
         ZONE,
@@ -36,6 +38,37 @@ record VoteSharing(Configuration before, List<Integer> wanted, Layout layout, Pr
             }
         }
         return configuration(voters, votes);
+    }
+
+    /** The next step in dropping that voter. */
+    Configuration without(int leaving) {
+        List<Integer> rest = before.getVotersList().stream()
+                .filter(voter -> voter != leaving)
+                .toList();
+        List<List<Integer>> votes = votesAmong(rest);
+        if (votes.size() == Votes.of(before).size() || !sharesOddVote(votes.size())) {
+            return configuration(rest, votes);
+        }
+        Collections.max(votes, Comparator.comparing(this::isAiling).thenComparing(vote -> nearness(leaving, vote)))
+                .add(leaving);
+        return configuration(before.getVotersList(), votes);
+    }
+
+    /**
+     * Whether the voter that takes the group above so many votes shares one on its way in or out. Three of five may have
+     * only two among four, and if both are old copies, all four would be a quorum that knows nothing of theirs. A step
+     * in a bench needs the whole pair anyway.
+     */
+    private boolean sharesOddVote(int votes) {
+        return !Groups.isBucket(group)
+                && votes >= 4
+                && votes % 2 == 0
+                && !before.hasBench()
+                && !Plants.isOn("fifth-vote-changes-at-once");
+    }
+
+    private boolean isAiling(List<Integer> vote) {
+        return !vote.stream().allMatch(isHealthy);
     }
 
     /** A move that was given another target may keep two voters of one vote. One of them then gets its own. */
@@ -59,12 +92,13 @@ record VoteSharing(Configuration before, List<Integer> wanted, Layout layout, Pr
     private Optional<List<Integer>> voteFor(int newcomer, List<List<Integer>> votes) {
         return votes.stream()
                 .filter(vote -> nearness(newcomer, vote) == Nearness.PROCESS
+                        || sharesOddVote(votes.size())
                         || (votes.size() % 2 == 1
                                 && votes.size() >= wanted.size()
                                 && Collections.disjoint(vote, wanted)))
                 .max(Comparator.comparing((List<Integer> vote) -> nearness(newcomer, vote))
                         .thenComparing(this::nearnessOfNewcomers, Comparator.reverseOrder())
-                        .thenComparing(vote -> !vote.stream().allMatch(isHealthy)));
+                        .thenComparing(this::isAiling));
     }
 
     /** A vote is left to a later newcomer that is nearer to it. */

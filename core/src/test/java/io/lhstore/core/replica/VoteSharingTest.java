@@ -76,6 +76,6 @@ class VoteSharingTest {
     }
 
     private VoteSharing towards(Configuration before, Integer... wanted) {
-        return new VoteSharing(before, List.of(wanted), layout, _ -> true);
+        return new VoteSharing(0, before, List.of(wanted), layout, _ -> true);
     }
 }

@@ -11,6 +11,9 @@ public final class AimedRuns {
     /** From here on, all have the same. */
     public static final long FIRST_SECOND_FAILURE_SEED = 4_000_000_000_000L;
 
+    /** So do all from here on. */
+    public static final long FIRST_OLD_MINORITY_SEED = 4_500_000_000_000L;
+
     private static final List<Consumer<Stage>> SITUATIONS = List.of(
             ZoneLoss::play,
             LargeNodeLoss::play,
@@ -24,9 +27,11 @@ public final class AimedRuns {
     private AimedRuns() {}
 
     public static void play(World world, long seed) {
-        Consumer<Stage> situation = seed >= FIRST_SECOND_FAILURE_SEED
-                ? SecondFailure::play
-                : SITUATIONS.get((int) (seed % SITUATIONS.size()));
+        Consumer<Stage> situation = seed >= FIRST_OLD_MINORITY_SEED
+                ? OldMinority::play
+                : seed >= FIRST_SECOND_FAILURE_SEED
+                        ? SecondFailure::play
+                        : SITUATIONS.get((int) (seed % SITUATIONS.size()));
         situation.accept(new Stage(world));
     }
 }

@@ -11,7 +11,6 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -47,7 +46,7 @@ final class OldMajority {
         List<Disk> current = outdated.stream().map(Host::disk).toList();
         world.note("run", "old disks of a majority");
         outdated.forEach(host -> host.accusations().expectOne());
-        replace(outdated, old);
+        Stage.replaceDisks(outdated, old);
         holders.forEach(Host::start);
         for (Host host : control) {
             world.run(dice.scaled(MILLI, 2 * SECOND));
@@ -55,13 +54,7 @@ final class OldMajority {
         }
         world.run(dice.scaled(SECOND, 5 * SECOND));
 
-        replace(outdated, current);
+        Stage.replaceDisks(outdated, current);
         stage.close();
-    }
-
-    private static void replace(List<Host> hosts, List<Disk> disks) {
-        hosts.forEach(Host::crash);
-        Iterator<Disk> each = disks.iterator();
-        hosts.forEach(host -> host.replaceDisk(each.next()));
     }
 }

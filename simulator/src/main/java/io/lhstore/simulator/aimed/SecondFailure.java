@@ -12,8 +12,6 @@ import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Violation;
-import io.lhstore.simulator.world.Wires;
-import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,13 +71,13 @@ final class SecondFailure {
         }
 
         boolean isSilent = dice.nextBoolean();
-        Runnable first = fail(replicas.get(0), isSilent);
+        Runnable first = stage.fail(replicas.get(0), isSilent);
         world.run(
                 isCalm
                         ? (isSilent ? 5 : 1) * SECOND + dice.scaled(1, 3 * SECOND)
                         : dice.scaled(100 * MILLI, 8 * SECOND));
         Disk old = survivor.disk().copy();
-        Runnable second = fail(replicas.get(1), dice.nextBoolean());
+        Runnable second = stage.fail(replicas.get(1), dice.nextBoolean());
         world.run(dice.scaled(MILLI, 4 * SECOND));
         boolean firstReturns = dice.chance(0.8);
         (firstReturns ? first : second).run();
@@ -88,7 +86,7 @@ final class SecondFailure {
         }
         world.run(dice.scaled(MILLI, 2 * SECOND));
 
-        Runnable partner = dice.nextBoolean() ? fail(replicas.get(firstReturns ? 0 : 1), true) : () -> {};
+        Runnable partner = dice.nextBoolean() ? stage.fail(replicas.get(firstReturns ? 0 : 1), true) : () -> {};
         Host twin = strike(survivor, old);
         world.run(dice.scaled(MILLI, 2 * SECOND));
         (firstReturns ? second : first).run();
@@ -103,27 +101,6 @@ final class SecondFailure {
             List.of(survivor, twin).forEach(Host::destroy);
             stage.audit();
         }
-    }
-
-    /** Returns what brings it back. */
-    private Runnable fail(Host host, boolean silently) {
-        world.trace("run", () -> "** " + host + " fails");
-        if (!silently) {
-            host.kill();
-        } else if (dice.nextBoolean()) {
-            host.crash();
-        } else {
-            return isolate(host);
-        }
-        return host::start;
-    }
-
-    private Runnable isolate(Host host) {
-        List<Port> all = List.copyOf(cluster.wires.ports());
-        List<Wires.Cut> cuts = List.of(
-                cluster.wires.cut(List.of(host.port()), all, false),
-                cluster.wires.cut(all, List.of(host.port()), false));
-        return () -> cuts.forEach(Wires.Cut::repair);
     }
 
     private void awaitService() {
@@ -159,7 +136,7 @@ final class SecondFailure {
                 twin.crash();
                 twin.replaceDisk(survivor.disk().copy());
                 twin.start();
-                world.after(dice.scaled(MILLI, 8 * SECOND), isolate(survivor));
+                world.after(dice.scaled(MILLI, 8 * SECOND), stage.isolate(survivor));
                 return twin;
             }
         }

@@ -12,12 +12,17 @@ import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.cluster.Scenario;
 import io.lhstore.simulator.load.Workload;
 import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
 import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** A cluster with three replicas and default timing, under the usual load and checks. */
@@ -84,6 +89,34 @@ final class Stage {
         } else {
             host.kill();
         }
+    }
+
+    /** Returns what brings it back. */
+    Runnable fail(Host host, boolean silently) {
+        world.trace("run", () -> "** " + host + " fails");
+        if (!silently) {
+            host.kill();
+        } else if (dice.nextBoolean()) {
+            host.crash();
+        } else {
+            return isolate(host);
+        }
+        return host::start;
+    }
+
+    Runnable isolate(Host host) {
+        List<Port> all = List.copyOf(cluster.wires.ports());
+        List<Wires.Cut> cuts = List.of(
+                cluster.wires.cut(List.of(host.port()), all, false),
+                cluster.wires.cut(all, List.of(host.port()), false));
+        return () -> cuts.forEach(Wires.Cut::repair);
+    }
+
+    /** Leaves them stopped. */
+    static void replaceDisks(List<Host> hosts, List<Disk> disks) {
+        hosts.forEach(Host::crash);
+        Iterator<Disk> each = disks.iterator();
+        hosts.forEach(host -> host.replaceDisk(each.next()));
     }
 
     /** Ends the load, and demands that every bucket serves. */

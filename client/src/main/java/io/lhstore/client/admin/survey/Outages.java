@@ -191,14 +191,14 @@ public final class Outages {
             return awaitTrustBeside(emptied, doubted);
         }
         if (mayElect
-                || upWithout.applyAsInt(emptied) > majority
+                || upWithout.applyAsInt(emptied) >= neededOfRestarted(group, configuration)
                 || down.isEmpty()
                 || (blank.isEmpty() && doubted.isEmpty())) {
             return awaitProof(group, configuration, doubted).orElseGet(() -> awaitElection(group, voters));
         }
+        boolean startSuffices = emptied.isEmpty() || mayElect(group, configuration, down);
         if (upWithout.applyAsInt(blank) < majority || doubted.isEmpty()) {
             refillWaits |= !emptied.isEmpty();
-            boolean startSuffices = emptied.isEmpty() || mayElect(group, configuration, down);
             return "waiting under the restart rule: " + replicas.nodes(blank)
                     + " came back empty or needs a snapshot, so "
                     + replicas.nodes(down) + " may have the only copy of some commits. " + bringBack(down)
@@ -209,7 +209,8 @@ public final class Outages {
                 + replicas.nodes(down)
                 + ", and a restarted disk could be an old copy. "
                 + (givenUp ? "Only" : bringBack(down) + "; or, only")
-                + trust(doubted);
+                + trust(doubted)
+                + (givenUp || startSuffices ? "" : THEN_VOUCH);
     }
 
     private String awaitTrustBeside(List<Integer> emptied, List<Integer> doubted) {
@@ -381,11 +382,14 @@ public final class Outages {
                         || proven.containsAll(pair))
                 && (intact.containsAll(pair)
                         || Votes.count(configuration, id -> pair.contains(id) && proven.contains(id)) > 0);
-        int majority = Votes.of(configuration).size() / 2 + 1;
         return pairSuffices
                 || Votes.areMajority(configuration, proven::contains)
                 || (!layout.areTooFew(group, voters.size())
-                        && (Votes.count(configuration, intact::contains) > majority || intact.size() == voters.size()));
+                        && Votes.count(configuration, intact::contains) >= neededOfRestarted(group, configuration));
+    }
+
+    private static int neededOfRestarted(int group, Configuration configuration) {
+        return Votes.neededOfRestarted(group, Votes.of(configuration).size());
     }
 
     private String trust(List<Integer> doubted) {

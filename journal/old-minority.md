@@ -1,0 +1,52 @@
+# Two old copies among the control group's five
+
+The [restart rule](restarts.md) takes a majority plus one of restarted disks, which bears one old copy. Buckets bear more, since [the control group checks their disks](marks.md). Nobody checks its own, and in three zones one zone has two of its five.
+So restoring one zone from images [lost commits](bugs/control-group-trusts-two-old-copies.md), with only one old copy in each bucket.
+
+## The rule
+
+The control group and the oracle need a proven majority, or all their votes intact. `Votes.neededOfRestarted` says so for Raft and for `status`. A bench's pair of three is unchanged: each of it has every commit, and one is no copy.
+
+The [model](release-model/run.sh) had only been run with one old disk. It now has the setting `control`, which is run with two.
+
+| rule | result |
+|---|---|
+| Four intact of five, as in 0.7.0 | Loses a commit in run 492. |
+| Four of five, if two of them are proven | The same. The proven ones may be the two that lag. |
+| All five answer, and one is emptied | Loses one in run 10,349. That takes three bad disks, but wiped ones are promised to cause only waits. |
+| Three proven, or all five intact | Clean in nine million runs, with moves, benches, wipes, trust, snapshots and a twin. |
+
+No rule on one set of five votes can be kinder. If one voter is silent and two others are unproven, those three may be all that had the last commit.
+
+An exhaustive search of five voters with two old disks did not end within 60 million states.
+
+## Four voters
+
+The first guess was that the quorum would be enough, since all four of four bear two old disks too. The model refuted that in both directions:
+
+| step | the loss | found in run |
+|---|---|---|
+| From four to five | A, B and the newcomer commit. A and B return as copies, and all four old voters elect a leader that never heard of it. | 87,570 |
+| From five to four | B, C and D elect a leader. The deposed one drops C, and commits with all four that are left, once B and D have returned as copies. | 547,823 |
+
+So the fifth voter first [shares a vote](shared-votes.md), and the votes go between four and five only while the voters stay the same. That is clean in thirteen million runs. A step in a bench needs the whole pair, and is left alone.
+Never taking a restarted quorum of four would do too, but a power loss in mid-move would then need an operator.
+
+## The others
+
+- **Three voters** bear one old copy, as before. Two are their majority, and the model loses a commit in run 46. That holds for copies from when the group had three, also once it has five.
+- **The oracle** is checked by the control group, but not for copies from the last two seconds, and a repeated timestamp harms every bucket. It is mostly on the same nodes, and waits for that group anyway, so it has the same rule.
+- **Buckets with five replicas** keep four of five. Otherwise one dead node and a zone's restart would stop them, where three replicas serve. Two copies are detected unless both are from their nodes' last two seconds, which is the limit that three replicas have.
+- **Nodes of 0.7.0** count as before when they lead or campaign. Each new quorum is an old one too, so the two mix, and no feature level is needed.
+
+## The added wait
+
+| one of the five is down or emptied, and | 0.7.0 | now |
+|---|---|---|
+| the others restart one at a time | Serves | Serves |
+| a second fails, and then the other three restart | Serves | Serves |
+| two or more restart together, as in a power loss | Serves | **The cluster waits** for the fifth, or for `node trust --all` |
+
+`status` names both steps. On six nodes or more, the exposure ends when the seat is replaced, after 33 s. A power loss from which one of the five never returns always needs the operator. It did before for the buckets on that node, but not for the whole cluster, nor for a `--role control` node.
+
+Taking a dead voter out, so that four are left, would end most of that wait on five nodes. The model's runs with four voters cover its safety. It was not built: a voter that was only cut off could then no longer stand in for another, and the table would have to show the difference.
