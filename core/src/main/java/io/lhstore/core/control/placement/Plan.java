@@ -313,6 +313,12 @@ public final class Plan {
         }
     }
 
+    /** Also those that have yet to move away. */
+    boolean hasBucketsOn(NodeLoad host) {
+        return !host.buckets.isEmpty()
+                || moves.keySet().stream().anyMatch(bucket -> Layout.names(get(bucket), host.id));
+    }
+
     static NodeLoad sender(List<NodeLoad> holders) {
         return Collections.min(holders, NodeLoad.FITTEST_FIRST);
     }

@@ -113,6 +113,17 @@ public final class SystemGroups {
         order(Groups.ORACLE, Groups.CONTROL);
     }
 
+    /** A drain may last for hours. If nobody can take the node's seat, the group shrinks only once its buckets have left. */
+    private boolean keepsSeatsForDrain(List<NodeLoad> seats) {
+        List<NodeLoad> leaving = seats.stream().filter(host -> !mayHost(host)).toList();
+        return seats.size() >= LARGE
+                && !leaving.isEmpty()
+                && leaving.stream()
+                        .allMatch(host -> host.member.getState() == Member.State.DRAINING
+                                && !host.member.getLeaving()
+                                && roster.loopsOf(host).stream().anyMatch(plan::hasBucketsOn));
+    }
+
     private void order(int group, int otherGroup) {
         Placement placement = plan.get(group);
         List<NodeLoad> current = plan.hosts(placement);
@@ -143,6 +154,9 @@ public final class SystemGroups {
         if (chosen.size() < Math.min(SMALL, current.size())) {
             // There is nobody to go back to, and what holds the move up may be an old member that is leaving.
             chosen = choose(roster.all(), List.of(), current, plan.replicas());
+        }
+        if (chosen.size() < current.size() && keepsSeatsForDrain(current)) {
+            chosen = new ArrayList<>(current);
         }
         boolean same = chosen.size() == current.size() && current.containsAll(chosen);
         if ((same && (!moving || current.getFirst().health().isFit()))
