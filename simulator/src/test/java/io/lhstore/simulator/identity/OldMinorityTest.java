@@ -14,6 +14,7 @@ import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,7 +130,7 @@ class OldMinorityTest extends CopyScript {
     @Test
     void theFifthVoterSharesAVoteOnItsWayInAndOut() {
         start(4, 1);
-        TreeMap<Long, Configuration> steps = new TreeMap<>();
+        Map<Long, Configuration> steps = new TreeMap<>();
         hold(RaftMessage.class, sent -> {
             for (int i = 0; i < sent.getEntriesCount(); i++) {
                 LogEntry entry = sent.getEntries(i);
@@ -171,7 +172,7 @@ class OldMinorityTest extends CopyScript {
 
     private String adviceForTheControlGroup() {
         return status().problems().stream()
-                .filter(problem -> problem.split(":")[0].contains("control group"))
+                .filter(problem -> problem.matches("[^:]*control group.*"))
                 .findFirst()
                 .orElseThrow();
     }
