@@ -180,7 +180,10 @@ final class Nemesis {
         }
     }
 
-    /** The node stays dead, and every group must serve again with no operator. */
+    /**
+     * The node stays dead, and every group must serve again with no operator. Only if several restart together may the
+     * control group and the oracle wait for one, and no bucket may then need the trust that they get.
+     */
     private void restartBeside(int dead) {
         kill(dead);
         // One clean stop sees to the bench itself.
@@ -196,6 +199,10 @@ final class Nemesis {
         restarted.parallelStream().forEach(cluster::start);
         Patience.await("a leader for every group", () -> {
             Status status = admin.status();
+            if (restarted.size() > 1
+                    && status.problems().stream().noneMatch(problem -> problem.matches("[^:]*bucket.*node trust.*"))) {
+                trustAsAdvised(String.join(" ", status.problems()), dead);
+            }
             return status.leaderless() + status.exposed() == 0
                     ? null
                     : status.problems().toString();
@@ -246,16 +253,20 @@ final class Nemesis {
             String problems = status.problems().stream()
                     .filter(problem -> problem.contains("empty"))
                     .collect(Collectors.joining(" "));
-            for (int node : members) {
-                if (node != forgetful && problems.contains("`lhstore node trust " + id(node) + "`")) {
-                    journal.say("  node " + node + " is trusted, as advised");
-                    admin.trust(id(node));
-                }
-            }
+            trustAsAdvised(problems, forgetful);
             // A node that has only just started may not have said yet what it lacks.
             boolean filled = problems.isEmpty() && status.leaderless() + status.underReplicated() == 0;
             return filled ? null : status.problems().toString();
         });
+    }
+
+    private void trustAsAdvised(String problems, int except) {
+        for (int node : members) {
+            if (node != except && problems.contains("`lhstore node trust " + id(node) + "`")) {
+                journal.say("  node " + node + " is trusted, as advised");
+                admin.trust(id(node));
+            }
+        }
     }
 
     /** Damage that nobody has read yet stays through other faults, but must not add up with more harm to disks. */
