@@ -38,7 +38,7 @@ So a part also keeps the last number that was not its latest reader's.
 
 **The lease** lasts for 10 s. A new leader of the control group grants none for that long, but renews any, so a follower waits only for its next renewal. A certificate that may not move a feed takes no lease, or it could block the real reader.
 
-**What no code here can mend:** a reader that wakes, writes, and dies before it closes its batch. Nothing tells that from one that died in its pause. Only the copy can refuse such a write, by the cursor's timestamp.
+A reader that wakes, writes, and dies before it closes its batch has [an entry of its own](lost-batches.md).
 
 ## Checked by another model
 

@@ -6,6 +6,6 @@
 
 **Cause.** A feed kept deletions for an hour behind its readers only if the acknowledgement named a reader. That spares the feeds of standbys and backups, but these two name none either.
 
-**Fix.** It also does so while some of its rows are leased, or were last acknowledged by a named reader. The late reader then moves the feed back, also over a skip, which looks like an older client's acknowledgement.
+**Fix.** It also does so while some of its rows are leased, or were last acknowledged by a named reader. The late reader then moves the feed back, but [no longer over a skip](open-batch-undoes-skip.md).
 
-**Test.** `FeedFaultsTest#aSkipOrAnOlderClientLeavesAWayBackForAReaderThatIsUnderWay`.
+**Test.** `FeedFaultsTest#anOlderClientLeavesAWayBackForAReaderThatIsUnderWay`.

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 import lhstore
+from lhstore._encoding import read_cursor
 from lhstore._feed import Position
 from lhstore._feed_lease import _BROKEN
 
@@ -189,7 +190,10 @@ def test_what_a_paused_reader_may_have_overwritten_comes_again(cluster, store, r
         finally:
             reader.send_signal(signal.SIGCONT)
         assert reader.communicate("\n")[0] == "lost\n"
-    assert take(store.feed(row), row) == [(in_hand, None)]
+    again = take(store.feed(row), row)
+    # The batch's other key comes too, unless a renewal had told the cluster its snapshot before the pause.
+    assert [change for change in again if change[0] == in_hand or change[1] != b"old"] == [(in_hand, None)]
+    assert take(store.feed(row), row) == []
 
 
 def test_a_close_that_is_cancelled_still_has_the_feed_go_back(cluster, store, row):
@@ -205,7 +209,11 @@ def test_a_close_that_is_cancelled_still_has_the_feed_go_back(cluster, store, ro
             store.transact(lambda tx: tx.put(row, "", b"new"))
             with store.snapshot() as successors:
                 passed = successors.cursor()
-            await feed.skip_to(passed)
+            timestamp, generation, _ = read_cursor(passed)
+            position = feed._position
+            await position.ask(
+                position.order(acknowledge={**position.bounds, "timestamp": timestamp}, generation=generation)
+            )
             with pytest.raises(TimeoutError):
                 async with asyncio.timeout(0):
                     await batch.close()
@@ -215,3 +223,36 @@ def test_a_close_that_is_cancelled_still_has_the_feed_go_back(cluster, store, ro
 
     asyncio.run(wake_past_a_timeout())
     assert take(store.feed(row), row) == [(row, b"new")]
+
+
+def test_a_lease_counts_from_when_it_was_asked_for(cluster, store, row, monkeypatch):
+    cluster.run("feed", "create", row, "--cluster", cluster.addresses)
+    store.transact(lambda tx: tx.put(row, "", b"1"))
+    ask = Position.ask
+
+    async def wake_beside_a_spare():
+        async with lhstore.aio.connect(cluster.addresses, timeout=60) as reader, contextlib.AsyncExitStack() as spare:
+
+            async def answer_late(position, order):
+                monkeypatch.undo()
+                answer = await ask(position, order)
+                await spare.enter_async_context(reader.feed(row).read())
+                return answer
+
+            monkeypatch.setattr(Position, "ask", answer_late)
+            async with reader.feed(row).read() as batch:
+                with pytest.raises(lhstore.LeaseLostError):
+                    await anext(batch.changes(row_prefix=row))
+
+    asyncio.run(wake_beside_a_spare())
+
+
+def test_a_skip_holds_beside_an_open_batch(cluster, store, row):
+    cluster.run("feed", "create", row, "--cluster", cluster.addresses)
+    with store.feed(row).read() as batch:
+        assert not list(batch.changes(row_prefix=row))
+        store.transact(lambda tx: tx.put(row, "", b"1"))
+        with store.snapshot() as now:
+            store.feed(row).skip_to(now.cursor())
+        batch.acknowledge()
+    assert take(store.feed(row), row) == []

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import secrets
+import time
 from functools import partial
 from typing import Any, TypeAlias
 
@@ -63,7 +64,8 @@ class Position:
 
     async def skip_to(self, cursor: str) -> None:
         timestamp, generation, _ = read_cursor(cursor)
-        await self.ask(self.order(acknowledge={**self.bounds, "timestamp": timestamp}, generation=generation))
+        reached = {**self.bounds, "timestamp": timestamp}
+        await self.ask(self.order(acknowledge=reached, generation=generation, skips=True))
 
     async def ask(self, order: Message) -> Message:
         return await self.cluster.ask(Request(admin={"feed": order}))
@@ -90,9 +92,11 @@ class Round:
         if self._state is None:
             await self._take_part()
         self._snapshot = read_cursor(await self.attempt.cursor())[:2]
+        if self._lease:
+            self._lease.snapshot = self._snapshot[0]
 
     async def _take_part(self) -> None:
-        position = self._position
+        position, asked_at = self._position, time.monotonic()
         try:
             opening = position.order(read=position.bounds, reading={**self._reading, "step": "OPEN"})
             state = (await position.ask(opening)).feeds[0]
@@ -103,7 +107,7 @@ class Round:
         self._reading["seen"] = max(part.acknowledgement for part in state.parts)
         if state.HasField("lease"):
             order = position.order(read=position.bounds, reading=self._reading, created=state.created)
-            self._lease = Lease(position.cluster, order)
+            self._lease = Lease(position.cluster, order, asked_at)
 
     def changes(self, row_prefix: Name, column_prefix: Name, table: In) -> Paged[tuple[Any, Any, bytes | None]]:
         state = self._opened()

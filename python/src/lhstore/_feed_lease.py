@@ -19,18 +19,21 @@ _UNBROKEN, _BROKEN, _REFUSED = range(3)
 
 
 class Lease:
-    def __init__(self, cluster: Cluster, order: Message) -> None:
-        """`order` has just been granted."""
+    def __init__(self, cluster: Cluster, order: Message, asked_at: float) -> None:
+        """`asked_at` is from before the order that has been granted was sent. This process may have been paused since."""
         self._cluster = cluster
         self._order = order
-        self._asked_at = time.monotonic()
+        self._asked_at = asked_at
         self._standing = _UNBROKEN
         self._renewals = cluster.spawn(self._keep())
         #: Changes were given since the last acknowledgement.
         self.unfinished = False
+        #: The batch's, or 0 until it is taken. The feed goes back to it if this reader dies.
+        self.snapshot = 0
 
     async def _keep(self) -> None:
-        while self._standing != _REFUSED:
+        """Also once the rows are another's: the cluster so learns for how long this reader may still write."""
+        while True:
             await asyncio.sleep(_RENEWAL_SECONDS)
             with contextlib.suppress(Error):
                 await self._ask("GO_ON", _RENEWAL_SECONDS)
@@ -55,7 +58,7 @@ class Lease:
 
     async def _ask(self, step: str, seconds: float) -> None:
         request = Request(admin={"feed": self._order})
-        request.admin.feed.reading.step = step
+        request.admin.feed.reading.step, request.admin.feed.reading.snapshot = step, self.snapshot
         sent_at = time.monotonic()
         answer = await self._cluster.ask(request, self._cluster.now() + seconds)
         self._standing = max(self._standing, answer.feeds[0].lease.standing)

@@ -8,16 +8,20 @@ import static org.awaitility.Awaitility.await;
 import io.lhstore.client.Change;
 import io.lhstore.client.Cursor;
 import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.feed.Feed;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.server.LocalCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -103,6 +107,51 @@ class FeedReadersTest {
         }
         assertThat(take(feed)).isEmpty();
         assertThat(cli.run("feed", "list").ok()).containsPattern("late .* 1\\s");
+    }
+
+    @Test
+    void aSkipHoldsBesideAnOpenBatch() {
+        Feed feed = create("skip");
+        try (Feed.Batch open = feed.read()) {
+            put("skipped", "1");
+            try (Snapshot now = store.snapshot()) {
+                feed.skipTo(now.cursor());
+            }
+            put("skip-not", "1");
+            open.acknowledge();
+
+            try (Feed.Batch next = open.next()) {
+                assertThat(next.changes()).map(Change::key).containsExactly(Key.of("skip-not"));
+            }
+        }
+        assertThat(take(feed)).map(Change::key).containsExactly(Key.of("skip-not"));
+    }
+
+    @Test
+    void anIteratorGoesOnWhereItsLeaseCouldNotBeRenewed() throws InterruptedException {
+        store.admin().feeds().create("outage");
+        List<Key> keys = List.of(Key.of("outage", "a"), Key.of("outage", "b"), Key.of("outage", "c"));
+        try (Transaction tx = store.begin()) {
+            keys.forEach(key -> tx.put(key, new byte[1]));
+            tx.commit();
+        }
+        try (Store hasty = cluster.builder().timeout(Duration.ofSeconds(5)).connect();
+                Feed.Batch batch = hasty.feed("outage").read()) {
+            Iterator<Change> changes = batch.changes().iterator();
+            assertThat(changes.next().key()).isEqualTo(keys.get(0));
+            cluster.pause(1);
+            try {
+                Thread.sleep(FeedStates.LEASE_MILLIS);
+                assertThatThrownBy(changes::next).isInstanceOf(UnavailableException.class);
+            } finally {
+                cluster.resume(1);
+            }
+
+            Change next = await().atMost(Duration.ofMinutes(1))
+                    .ignoreException(UnavailableException.class)
+                    .until(changes::next, Objects::nonNull);
+            assertThat(next.key()).isEqualTo(keys.get(1));
+        }
     }
 
     /** Its pipe is full when it is stopped, so it is within a batch. */

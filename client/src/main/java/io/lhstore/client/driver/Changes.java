@@ -3,8 +3,6 @@ package io.lhstore.client.driver;
 import io.lhstore.client.Change;
 import io.lhstore.client.Key;
 import io.lhstore.protocol.wire.Response;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -14,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The changes in some pages. */
 final class Changes extends BoundedSplits<Change> {
     private final Supplier<@Nullable List<Response.Entry>> pages;
-    private Iterator<Response.Entry> page = Collections.emptyIterator();
+    private List<Response.Entry> page = List.of();
+    private int taken;
     private final boolean keysOnly;
     private boolean ended;
 
@@ -31,21 +30,24 @@ final class Changes extends BoundedSplits<Change> {
 
     @Override
     public boolean tryAdvance(Consumer<? super Change> action) {
-        while (!page.hasNext()) {
+        while (taken == page.size()) {
             List<Response.Entry> entries = ended ? null : pages.get();
             if (entries == null) {
                 ended = true;
                 return false;
             }
-            page = entries.iterator();
+            page = entries;
+            taken = 0;
         }
-        Response.Entry entry = page.next();
-        action.accept(new Change(
+        Response.Entry entry = page.get(taken);
+        Change change = new Change(
                 Key.decode(entry.getKey()),
                 entry.getDeleted()
                         ? Optional.empty()
                         : Optional.of(keysOnly ? new byte[0] : ValueCodec.unpack(entry.getValue())),
-                entry.getCommit()));
+                entry.getCommit());
+        taken++;
+        action.accept(change);
         return true;
     }
 }

@@ -278,7 +278,7 @@ public final class ClusterObservers implements Observers {
     public Stream<Notification> pending(Snapshot snapshot, Range bucket) {
         long timestamp = snapshot.timestamp();
         Set<String> checked = new HashSet<>();
-        return listed(driver, snapshot, bucket).map(notification -> {
+        return Gapless.map(listed(driver, snapshot, bucket), notification -> {
             if (!checked.contains(notification.observer())) {
                 checked.add(driver.awaitInTime(
                         engine -> Backlogs.requireWhole(engine, timestamp, bucket, notification.observer())));

@@ -88,12 +88,13 @@ final class Listing extends BoundedSplits<Entry> {
                     : own.isEmpty()
                             ? -1
                             : direction.compare(next.getKey(), own.element().getKey());
-            if (order <= 0) {
-                stored = null;
-            }
             if (next != null && order < 0) {
-                return new Entry(
-                        Key.decode(next.getKey()), keysOnly ? new byte[0] : ValueCodec.unpack(next.getValue()));
+                // It is passed only once it is unpacked, so that a failure can't make a gap.
+                byte[] value = keysOnly ? new byte[0] : ValueCodec.unpack(next.getValue());
+                stored = null;
+                return new Entry(Key.decode(next.getKey()), value);
+            } else if (order == 0) {
+                stored = null;
             }
             Map.Entry<ByteString, Optional<ByteString>> written = own.remove();
             if (written.getValue().isPresent()) {

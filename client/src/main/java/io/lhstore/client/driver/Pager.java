@@ -33,7 +33,7 @@ public final class Pager {
 
     private record Cursor(Pages pages, CompletableFuture<Page> page) {}
 
-    private final Iterator<Stretch> stretches;
+    private final Iterator<Cursor> opened;
     private final Deque<Cursor> cursors = new ArrayDeque<>();
     private int limit;
 
@@ -43,7 +43,8 @@ public final class Pager {
     }
 
     private Pager(Stream<Stretch> stretches, int firstLimit) {
-        this.stretches = stretches.iterator();
+        opened = Gapless.map(stretches, stretch -> new Cursor(stretch.pages, stretch.pages.fetch(stretch.first, limit)))
+                .iterator();
         limit = firstLimit;
     }
 
@@ -59,9 +60,8 @@ public final class Pager {
 
     /** The same, with at most so many pages fetched or under way. */
     public @Nullable List<Response.Entry> next(int ahead) {
-        while (cursors.size() < ahead && stretches.hasNext()) {
-            Stretch stretch = stretches.next();
-            cursors.add(new Cursor(stretch.pages, stretch.pages.fetch(stretch.first, limit)));
+        while (cursors.size() < ahead && opened.hasNext()) {
+            cursors.add(opened.next());
         }
         limit = PAGE_KEYS;
         if (cursors.isEmpty()) {

@@ -13,6 +13,7 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
+import io.lhstore.client.driver.Gapless;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.FeedFilters;
@@ -106,6 +107,7 @@ public final class Feed {
 
     private Batch open(FeedOrder.Builder order, @Nullable Batch earlier) {
         // Before the snapshot, so that no position is above it.
+        long askedAt = System.nanoTime();
         FeedState state = lease(order);
         if (earlier != null && state.getCreated() != order.getCreated()) {
             throw new RefusedException("the feed " + name + " has been dropped and created anew: read it again");
@@ -113,7 +115,7 @@ public final class Feed {
         order.setCreated(state.getCreated())
                 .getReadingBuilder()
                 .setSeen(FeedStates.lastAcknowledgement(state.getPartsList()));
-        PartLease lease = state.hasLease() ? new PartLease(driver, order.build()) : null;
+        PartLease lease = state.hasLease() ? new PartLease(driver, order.build(), askedAt) : null;
         try {
             if (!FeedFilters.cover(state.getFiltersList(), List.of(filter()))) {
                 throw new RefusedException(FeedFilters.refusal(name));
@@ -179,6 +181,7 @@ public final class Feed {
         }
         var unused = ask(FeedOrder.newBuilder()
                 .setGeneration(cursor.generation())
+                .setSkips(true)
                 .setAcknowledge(bounds().setTimestamp(cursor.timestamp())));
     }
 
@@ -238,9 +241,12 @@ public final class Feed {
             this.opening = opening;
             this.lease = lease;
             this.snapshot = snapshot;
+            if (lease != null) {
+                lease.snapshot = snapshot.timestamp();
+            }
             FeedOrder.Builder acknowledgement =
                     opening.toBuilder().setAcknowledge(bounds()).addFilters(filter());
-            acknowledgement.getReadingBuilder().clearStep().clearBatch();
+            acknowledgement.getReadingBuilder().clearStep().clearBatch().clearSnapshot();
             if (from.getCreated() == 0) {
                 // Only its position tells such a feed from a later one of its name.
                 acknowledgement.setSince(position.timestamp());
@@ -259,7 +265,7 @@ public final class Feed {
         }
 
         private Stream<Change> changes(Scan wanted) {
-            return changes(wanted, from.getPartsList()).map(this::handOut);
+            return Gapless.map(changes(wanted, from.getPartsList()), this::handOut);
         }
 
         private Change handOut(Change change) {
@@ -299,7 +305,9 @@ public final class Feed {
         /** What has changed since this batch, whether or not it was acknowledged. Acknowledging that covers both. */
         public Batch next() {
             FeedOrder.Builder order = opening.toBuilder();
-            order.getReadingBuilder().setBatch(opening.getReading().getBatch() + 1);
+            order.getReadingBuilder()
+                    .setBatch(opening.getReading().getBatch() + 1)
+                    .setSnapshot(cursor.timestamp());
             return open(order, this);
         }
 
@@ -310,7 +318,8 @@ public final class Feed {
                 reached.clearParts().addParts(bounds().setTimestamp(cursor.timestamp()));
             }
             reached.getPartsBuilderList()
-                    .forEach(part -> part.setTimestamp(Math.min(part.getTimestamp(), cursor.timestamp())));
+                    .forEach(part -> part.setTimestamp(
+                            Math.max(Math.min(part.getTimestamp(), cursor.timestamp()), part.getSkipped())));
             return reached.build();
         }
 

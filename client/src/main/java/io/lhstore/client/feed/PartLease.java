@@ -20,12 +20,16 @@ final class PartLease {
 
     private final Driver driver;
     private final FeedOrder order;
-    private volatile long askedAt = System.nanoTime();
+    private volatile long askedAt;
+    /** The batch's, or 0 until it is taken. The feed goes back to it if this reader dies. */
+    volatile long snapshot;
+
     private volatile FeedLease.Standing standing = FeedLease.Standing.UNBROKEN;
     private volatile boolean ended;
 
-    /** @param order that has just been granted */
-    PartLease(Driver driver, FeedOrder order) {
+    /** @param askedAt before the order that has been granted was sent. This process may have been paused since */
+    PartLease(Driver driver, FeedOrder order, long askedAt) {
+        this.askedAt = askedAt;
         this.driver = driver;
         this.order = order;
         var unused = driver.submit(engine -> {
@@ -34,9 +38,10 @@ final class PartLease {
         });
     }
 
+    /** Also once the rows are another's: the cluster so learns for how long this reader may still write. */
     private void renewLater(Engine engine) {
         engine.timers.after(RENEWAL_MILLIS, () -> {
-            if (!ended && standing != FeedLease.Standing.REFUSED) {
+            if (!ended) {
                 long now = System.nanoTime();
                 var unused = engine.call(null, request(FeedReading.Step.GO_ON), RENEWAL_MILLIS)
                         .thenAccept(answer -> hear(answer, now));
@@ -86,7 +91,7 @@ final class PartLease {
 
     private Request request(FeedReading.Step step) {
         FeedOrder.Builder next = order.toBuilder();
-        next.getReadingBuilder().setStep(step);
+        next.getReadingBuilder().setStep(step).setSnapshot(snapshot);
         return Feed.request(next).build();
     }
 }

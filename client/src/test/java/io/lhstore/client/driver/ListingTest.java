@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Entry;
@@ -14,16 +15,36 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class ListingTest {
+    @Example
+    void aValueThatCannotBeUnpackedIsNotPassedOver() {
+        List<Response.Entry> page = List.of(Response.Entry.newBuilder()
+                .setKey(Key.of("row").encoded())
+                .setValue(ByteString.copyFrom(new byte[] {99, 1}))
+                .build());
+        Supplier<Pager> pages = () -> new Pager(Stream.of(new Pager.Stretch(
+                Keys.startOf(0),
+                (from, limit) -> CompletableFuture.completedFuture(new Page(page, ByteString.EMPTY)))));
+
+        for (Spliterator<?> keys :
+                List.of(new Listing(pages.get(), List.of(), Scan.all()), new Changes(false, pages.get()::next))) {
+            assertThatThrownBy(() -> keys.tryAdvance(key -> {})).isInstanceOf(RuntimeException.class);
+            assertThatThrownBy(() -> keys.tryAdvance(key -> {})).isInstanceOf(RuntimeException.class);
+        }
+    }
+
     @Property(seed = "1", tries = 200)
     void ownWritesOverlayStoredPagesOfAnySize(@ForAll long seed) {
         Random random = new Random(seed);

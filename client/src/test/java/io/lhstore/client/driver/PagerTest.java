@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Page;
@@ -8,6 +9,7 @@ import io.lhstore.protocol.Keys;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PagerTest {
@@ -16,6 +18,16 @@ class PagerTest {
     @Test
     void emptyPagesSayNothingOfTheSizeOfTheNextOnes() {
         assertThat(mostHeld(pager())).isLessThanOrEqualTo(16);
+    }
+
+    @Test
+    void aStretchThatCannotBeAskedForIsNotPassedOver() {
+        Pager pager = new Pager(Stream.of(new Pager.Stretch(Keys.startOf(0), (from, limit) -> {
+            throw new IllegalStateException("ended");
+        })));
+
+        assertThatThrownBy(pager::next).hasMessage("ended");
+        assertThatThrownBy(pager::next).hasMessage("ended");
     }
 
     private Pager pager() {

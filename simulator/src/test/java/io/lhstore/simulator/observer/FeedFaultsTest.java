@@ -10,6 +10,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.FeedLease.Standing;
@@ -306,7 +307,7 @@ class FeedFaultsTest extends Script {
     }
 
     @Test
-    void aSkipOrAnOlderClientLeavesAWayBackForAReaderThatIsUnderWay() {
+    void anOlderClientLeavesAWayBackForAReaderThatIsUnderWay() {
         start(3, 1);
         create(timestamp(), 100 * HOUR, false);
         lease(1, Step.OPEN);
@@ -322,10 +323,127 @@ class FeedFaultsTest extends Script {
         assertThat(positions()).containsExactly(saved);
     }
 
+    @Test
+    void aBatchThatIsNeverClosedComesAgainAMinuteAfterItsRowsWereTaken() {
+        long paused = overtakePausedReader();
+        seconds(50);
+        assertThat(positions().getFirst()).isGreaterThan(paused);
+
+        seconds(12);
+        assertThat(positions()).containsExactly(paused);
+        long later = take(3);
+        seconds(100);
+        assertThat(positions()).as("it comes again only once").containsExactly(later);
+    }
+
+    @Test
+    void oneWhoseReaderWakesLaterComesAgainOnceThatFallsSilent() {
+        long paused = overtakePausedReader();
+        seconds(100);
+        long later = take(3);
+        Host control = leader(Groups.CONTROL);
+        control.crash();
+        control.start();
+        for (int renewal = 0; renewal < 5; renewal++) {
+            assertThat(lease(1, Step.GO_ON, paused)).isEqualTo(Standing.REFUSED);
+            seconds(4);
+            assertThat(positions()).as("while it may still write").containsExactly(later);
+        }
+
+        seconds(8);
+        assertThat(positions()).containsExactly(paused);
+    }
+
+    /** A reader whose clock stood still may have taken its snapshot after the pause, and not know of that. */
+    @Test
+    void oneThatIsClosedComesAgainFromBeforeThePause() {
+        start(3, 1);
+        long since = timestamp();
+        create(since, HOUR, false);
+        lease(1, Step.OPEN);
+        seconds(12);
+        lease(2, Step.OPEN);
+        long spare = timestamp();
+        long woken = timestamp();
+        lease(2, Step.CLOSE, spare);
+        acknowledgeAs(1, 0, woken);
+        lease(1, Step.CLOSE, woken);
+
+        seconds(1);
+        assertThat(positions().getFirst()).isBetween(since, spare);
+    }
+
+    @Test
+    void aBatchThatAnotherHasAcknowledgedOverIsToldSoThoughItHadTheLease() {
+        start(3, 1);
+        create(timestamp(), HOUR, false);
+        lease(1, Step.OPEN);
+        acknowledgeAs(2, 0, timestamp());
+
+        assertThat(lease(1, Step.GO_ON)).isEqualTo(Standing.BROKEN);
+        assertThat(lease(1, Step.CLOSE)).isEqualTo(Standing.BROKEN);
+    }
+
+    @Test
+    void batchesThatAreClosedInTimeNeverComeAgain() {
+        start(3, 1);
+        create(timestamp(), HOUR, false);
+        take(1);
+        seconds(20);
+        long last = take(2);
+
+        seconds(100);
+        assertThat(positions()).containsExactly(last);
+    }
+
+    @Test
+    void noReaderMovesItBackOverASkip() {
+        long paused = overtakePausedReader();
+        long skipped = timestamp();
+        order(FeedOrder.newBuilder()
+                .setSkips(true)
+                .setAcknowledge(FeedPart.newBuilder().setLast(-1).setTimestamp(skipped)));
+        take(3);
+
+        acknowledgeAs(1, 0, paused);
+        assertThat(positions()).containsExactly(skipped);
+        seconds(100);
+        assertThat(positions()).containsExactly(skipped);
+    }
+
+    /** Gives the snapshot of the batch of reader 1, which has fallen silent. */
+    private long overtakePausedReader() {
+        start(3, 1);
+        create(timestamp(), HOUR, false);
+        lease(1, Step.OPEN);
+        long snapshot = timestamp();
+        lease(1, Step.GO_ON, snapshot);
+        seconds(12);
+        take(2);
+        return snapshot;
+    }
+
+    /** Gives the snapshot of a batch that it opens, acknowledges and closes. */
+    private long take(long reader) {
+        lease(reader, Step.OPEN);
+        long seen = FeedStates.lastAcknowledgement(read().getFeeds(0).getPartsList());
+        long snapshot = timestamp();
+        acknowledgeAs(reader, seen, snapshot);
+        lease(reader, Step.CLOSE);
+        return snapshot;
+    }
+
     private Standing lease(long reader, Step step) {
+        return lease(reader, step, 0);
+    }
+
+    private Standing lease(long reader, Step step, long snapshot) {
         return order(FeedOrder.newBuilder()
                         .setRead(FeedPart.newBuilder().setLast(-1))
-                        .setReading(FeedReading.newBuilder().setReader(reader).setStep(step)))
+                        .setReading(FeedReading.newBuilder()
+                                .setReader(reader)
+                                .setStep(step)
+                                .setSnapshot(snapshot)))
                 .getFeeds(0)
                 .getLease()
                 .getStanding();

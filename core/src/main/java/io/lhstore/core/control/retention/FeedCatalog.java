@@ -2,6 +2,7 @@ package io.lhstore.core.control.retention;
 
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedFilters;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
@@ -35,8 +36,12 @@ public final class FeedCatalog {
     /** Once the time of day has gone so much further than the time that has passed, or less far, it has jumped. */
     private static final long JUMP_MILLIS = 3000;
 
+    /** Who acknowledges for a lost batch. The ids of clients' readers are odd. */
+    private static final long NO_CLIENT = -2;
+
     private final Map<String, FeedState> feeds = new TreeMap<>();
     private final Map<String, FeedLeases> leases = new TreeMap<>();
+    private final Map<String, OpenBatches> batches = new TreeMap<>();
     private final Map<String, RecentAcknowledgements> acknowledgements = new TreeMap<>();
     private final Layout layout;
     private final Holds holds;
@@ -76,12 +81,35 @@ public final class FeedCatalog {
         leases.entrySet()
                 .removeIf(of -> !feeds.containsKey(of.getKey()) && of.getValue().isIdle(passedMillis));
         acknowledgements.keySet().retainAll(feeds.keySet());
+        batches.keySet().retainAll(feeds.keySet());
+        batches.keySet().forEach(this::deliverLostBatches);
         long jump = wallMillis - passedMillis - origin;
         if (wallMillis != 0 && Math.abs(jump) > JUMP_MILLIS) {
             feeds.replaceAll((_, feed) -> origin == 0 ? feed : moved(feed, jump));
             origin += jump;
         }
         feeds.replaceAll((_, feed) -> FeedStates.isLive(feed) ? reviewed(feed, wallMillis, squeezed) : feed);
+    }
+
+    /** Acknowledges each as unfinished, as its reader should have. */
+    private void deliverLostBatches(String name) {
+        OpenBatches open = batches.get(name);
+        for (FeedPart lost : open == null ? List.<FeedPart>of() : open.takeDue(reviewedAt)) {
+            FeedState feed = feeds.get(name);
+            if (feed == null || !FeedStates.isLive(feed)) {
+                return;
+            }
+            long since = Math.max(lost.getTimestamp(), Math.max(feed.getKeptFrom(), feed.getCreated()));
+            FeedOrder.Builder order = FeedOrder.newBuilder().setGeneration(feed.getGeneration());
+            order.getReadingBuilder().setReader(NO_CLIENT).setUnfinished(true);
+            FeedPart.Builder rows =
+                    order.getAcknowledgeBuilder().mergeFrom(lost).setTimestamp(since);
+            if (feed.getPartsCount() + 2 > FeedParts.MOST) {
+                // There is no room for new bounds.
+                rows.setFirst(Range.ALL.first()).setLast(Range.ALL.last());
+            }
+            var _ = acknowledge(feed, order.build(), _ -> 0);
+        }
     }
 
     /** Only time in which a reader could have gone on counts against a feed, so its times jump with the clocks. */
@@ -160,9 +188,12 @@ public final class FeedCatalog {
 
     /** Carries out an order that changes a feed. The answer holds once the next change of the table is durable. */
     public Response.Builder grant(FeedOrder order, LongUnaryOperator dates) {
+        // So a reader that closes a lost batch and then acknowledges it does not have to wait for a review.
+        deliverLostBatches(order.getName());
         FeedState feed = feeds.get(order.getName());
         if (order.hasDrop()) {
             feeds.remove(order.getName());
+            batches.remove(order.getName());
             return Response.newBuilder();
         } else if (order.hasCreate()) {
             return feed == null
@@ -203,6 +234,9 @@ public final class FeedCatalog {
                                 + FeedStates.LEASE_MILLIS / 1000 + " s")
                         .setCode(Response.Code.RETRY);
             }
+            long earliest = Math.max(Math.max(FeedParts.oldest(parts), feed.getKeptFrom()), layout.fence());
+            batches.computeIfAbsent(feed.getName(), _ -> new OpenBatches())
+                    .hear(reading, FeedParts.range(order.getRead()), standing, earliest, reviewedAt);
             state.getLeaseBuilder().setStanding(standing);
         }
         return Response.newBuilder().addFeeds(state);
@@ -266,7 +300,10 @@ public final class FeedCatalog {
     }
 
     private Response.Builder acknowledge(FeedState feed, FeedOrder order, LongUnaryOperator dates) {
-        FeedPart done = order.getAcknowledge();
+        boolean skips = order.getSkips() && layout.featureLevel() >= FeatureLevel.FEED_SKIPS;
+        FeedPart done = order.getAcknowledge().toBuilder()
+                .setSkipped(skips ? order.getAcknowledge().getTimestamp() : 0)
+                .build();
         FeedReading reading = readingOf(order);
         long number = knowsReaders() ? FeedStates.lastAcknowledgement(feed.getPartsList()) + 1 : 0;
         boolean overlaps = partsOf(feed, done).stream().anyMatch(part -> FeedParts.overlaps(part, reading));

@@ -10,7 +10,8 @@ import java.util.Map;
 
 /**
  * Who is reading which rows of one feed. Only the control group's leader knows, so a new one first waits out the leases
- * that it can't know of. A lease keeps readers apart, but can't stop one that was paused: {@link FeedParts} mends that.
+ * that it can't know of. A lease keeps readers apart, but can't stop one that was paused: {@link FeedParts} and
+ * {@link OpenBatches} mend that.
  */
 final class FeedLeases {
     /** @param firstBatch from this one on, the reader's batches have had the rows without a break */
@@ -40,7 +41,7 @@ final class FeedLeases {
         Lease own = byReader.get(reading.getReader());
         long batch = reading.getBatch();
         boolean unbroken = own != null && own.firstBatch <= batch;
-        FeedLease.Standing standing = unbroken ? FeedLease.Standing.UNBROKEN : FeedLease.Standing.BROKEN;
+        FeedLease.Standing standing = unbroken && !overtaken ? FeedLease.Standing.UNBROKEN : FeedLease.Standing.BROKEN;
         if (reading.getStep() == FeedReading.Step.CLOSE) {
             if (own != null && own.lastBatch <= batch) {
                 byReader.remove(reading.getReader());

@@ -42,7 +42,11 @@ final class FeedParts {
             next.addAll(within(parts, Range.ALL.first(), done.getFirst() - 1));
         }
         for (FeedPart part : within(parts, done.getFirst(), done.getLast())) {
-            append(next, acknowledged(part, done.getTimestamp(), reading, number, agreed));
+            FeedPart.Builder moved = acknowledged(part, done.getTimestamp(), reading, number, agreed).toBuilder();
+            append(
+                    next,
+                    moved.setSkipped(Math.max(part.getSkipped(), done.getSkipped()))
+                            .build());
         }
         if (done.getLast() != Range.ALL.last()) {
             within(parts, done.getLast() + 1, Range.ALL.last()).forEach(part -> append(next, part));
@@ -65,7 +69,7 @@ final class FeedParts {
             timestamp = snapshot;
         }
         return part.toBuilder()
-                .setTimestamp(timestamp)
+                .setTimestamp(Math.max(timestamp, part.getSkipped()))
                 .setReader(reading.getReader())
                 .setAcknowledgement(number)
                 .setOthersAcknowledgement(FeedStates.lastOfOthers(part, reading))
@@ -91,6 +95,7 @@ final class FeedParts {
                 parts.size() - 1,
                 last.toBuilder()
                         .setLast(part.getLast())
+                        .setSkipped(Math.min(last.getSkipped(), part.getSkipped()))
                         .setAcknowledgement(Math.max(last.getAcknowledgement(), part.getAcknowledgement()))
                         .setOthersAcknowledgement(
                                 Math.max(last.getOthersAcknowledgement(), part.getOthersAcknowledgement()))
