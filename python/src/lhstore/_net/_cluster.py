@@ -21,6 +21,11 @@ from lhstore._slow import OnSlow, Timeline
 from lhstore._tables import Tables
 
 _PATIENCE_SECONDS = 1.5
+#: A node that held a request this long has done the backing off.
+_HELD_SECONDS = 0.3
+_CROWD_FACTOR = 8
+#: How a coordinator's answer ends if its time was over before any node had said what was wrong.
+_UNEXPLAINED = "no node answered"
 _SPREAD_SECONDS = 60.0
 #: A second connection must open on a link that is full.
 _ASIDE_SECONDS = 5.0
@@ -68,8 +73,16 @@ def _renews(request: Message) -> bool:
     )
 
 
+def _queues(request: Message) -> bool:
+    return bool(request.coordinate.read.turns or request.coordinate.HasField("ask_room"))
+
+
+def _pause(failures: int) -> float:
+    return random.random() * (1 << min(failures, 8)) / 1000
+
+
 async def back_off(failures: int) -> None:
-    await asyncio.sleep(random.random() * 2 ** min(failures, 8) / 1000)
+    await asyncio.sleep(_pause(failures))
 
 
 class Doubt:
@@ -165,6 +178,7 @@ class Cluster:
         patience = _PATIENCE_SECONDS + (request.ByteSize() / (1 << 20) if doubt else 0)
         failures = 0
         trouble = reason = ""
+        explained = False
         mismatched = set()
         while True:
             if generation is not None and generation != self.generation:
@@ -176,7 +190,8 @@ class Cluster:
                 request.client = self._tag
                 request.coordinate.timeout_millis = min(int(allowed * 1000) + 1, _LONGEST_MILLIS)
             connection = self._way_for(request)
-            response = await connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)
+            answer = connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)
+            response = await (self._await_turns(answer, request, connection) if request.coordinate.read.turns else answer)
             if timeline:
                 timeline.asked(request, connection.address, self.now() - now, response)
             if doubt and not doubt.raised and response is not None and response.coordinated.copy_too_old:
@@ -187,28 +202,58 @@ class Cluster:
             if doubt and (connection.may_have_sent if response is None else response.code == UNDECIDED):
                 doubt.raised = True
             if response is not None:
-                trouble = f"{connection.address}: {response.detail or response.Code.Name(response.code)}"
-                reason = response.reason
-            elif connection.closed or not trouble:
+                # The last tries may be too short for the node to learn what is wrong.
+                explains = not response.detail.endswith(_UNEXPLAINED)
+                if explains or not explained:
+                    trouble = f"{connection.address}: {response.detail or response.Code.Name(response.code)}"
+                    reason, explained = response.reason, explains
+            elif not explained and (connection.closed or not trouble):
+                # A node's own explanation says more than a broken connection does.
                 trouble = f"{connection.address}: {connection.trouble}"
             if connection.mismatched:
                 mismatched.add(connection.address)
                 if not self.generation and mismatched.issuperset(self._addresses):
-                    raise RefusedError(trouble)
+                    raise RefusedError(f"{connection.address}: {connection.trouble}")
             if self.closed:
                 raise UnavailableError("the store was closed")
-            if held := self.now() - now >= patience * _COORDINATOR_SHARE:
+            if self.now() - now >= patience * _COORDINATOR_SHARE:
                 patience *= 1.5
             if response is not None and response.coordinated.start_delay_millis:
                 delay = response.coordinated.start_delay_millis / 1000 * random.uniform(0.5, 1.5)
                 await asyncio.sleep(min(delay, deadline - self.now()))
                 request.coordinate.waited_millis += int((self.now() - now) * 1000)
-            elif not (held and (request.coordinate.read.turns or request.coordinate.HasField("ask_room"))):
+            elif self.now() - now < _HELD_SECONDS or not _queues(request):
                 # One that has waited for a turn or for room would be out of the queue while it backed off.
                 failures += 1
-                await back_off(failures)
+                if reason == "waiting" and not doubt:
+                    # One of very many that wait for one thing gains nothing by asking often.
+                    await asyncio.sleep(min(_CROWD_FACTOR * _pause(failures), deadline - self.now()))
+                else:
+                    await back_off(failures)
             if self.closed or (now := self.now()) >= deadline:
                 raise _because(UnavailableError(f"timed out: {trouble}"), reason)
+
+    async def _await_turns(
+        self, answer: asyncio.Future[Message | None], read: Message, connection: Connection
+    ) -> Message | None:
+        """If the caller is cancelled, its place in the queue goes too. Only the node that was asked knows of that."""
+        try:
+            return await asyncio.shield(answer)
+        except asyncio.CancelledError:
+            order = {"release": {"turns": read.coordinate.read.turns}, "ticket": read.coordinate.ticket}
+
+            def release() -> None:
+                if not connection.closed:
+                    connection.post(Request(coordinate=order), self.generation)
+
+            def hear(late: asyncio.Future[Message | None]) -> None:
+                # The turn was on its way, or the node is of a release that goes on waiting.
+                if (response := late.result()) is not None and response.code == OK:
+                    release()
+
+            release()
+            answer.add_done_callback(hear)
+            raise
 
     async def ask(self, request: Message, deadline: float | None = None) -> Message:
         """For what belongs to no snapshot. Any answer but OK is raised."""

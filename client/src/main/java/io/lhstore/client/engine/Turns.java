@@ -20,7 +20,9 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transaction's turns on the keys where it has met others, over all its attempts. Turns are advisory: they decide
@@ -65,6 +67,14 @@ public final class Turns {
     private boolean awaited;
     /** For a coordinator: whose turns these are. */
     public ByteString client = ByteString.EMPTY;
+
+    /** For a coordinator: hears of each key for which it is about to queue. */
+    public Consumer<ByteString> onQueue = key -> {};
+
+    /** Fails the calls that it is waiting for. */
+    private Consumer<StoreException> interrupt = failure -> {};
+
+    private @Nullable StoreException abandoned;
 
     public Turns(Engine engine) {
         this.engine = engine;
@@ -144,11 +154,23 @@ public final class Turns {
 
     /** Gives the start timestamp that came with the last turn, or 0. One from an earlier turn would be too old. */
     public CompletableFuture<Long> acquire(long deadline) {
+        return acquire(deadline, deadline);
+    }
+
+    /** The same, with a deadline of its own for the first queue, where it holds nothing yet. */
+    public CompletableFuture<Long> acquire(long firstDeadline, long deadline) {
         Runnable waited = engine.restraint.waiting();
         keepUntil(deadline);
-        CompletableFuture<Long> all =
-                wanted.size() > 1 ? gather(wanted.first(), PATIENCE_MILLIS, deadline) : takeOnly(deadline);
+        CompletableFuture<Long> all = wanted.size() > 1
+                ? gather(wanted.first(), PATIENCE_MILLIS, firstDeadline, deadline)
+                : takeOnly(firstDeadline);
         return all.whenComplete((start, failure) -> waited.run());
+    }
+
+    /** Makes {@link #acquire} fail, and leaves the queue. */
+    public void abandon(StoreException failure) {
+        abandoned = failure;
+        interrupt.accept(failure);
     }
 
     private CompletableFuture<Long> takeOnly(long deadline) {
@@ -162,8 +184,8 @@ public final class Turns {
         });
     }
 
-    private CompletableFuture<Long> gather(ByteString first, long patience, long deadline) {
-        return await(first, deadline).thenCompose(granted -> {
+    private CompletableFuture<Long> gather(ByteString first, long patience, long firstDeadline, long deadline) {
+        return await(first, firstDeadline).thenCompose(granted -> {
             hold(first, granted);
             keepUntil(deadline);
             return new Rest(patience, deadline).ask();
@@ -203,6 +225,7 @@ public final class Turns {
         }
 
         CompletableFuture<Long> ask() {
+            interrupt = this::fail;
             for (ByteString key : List.copyOf(missing)) {
                 if (!ended) {
                     Request.Builder request = request(key, false);
@@ -234,7 +257,7 @@ public final class Turns {
         private void queueFor(ByteString key, long nextPatience) {
             missing.remove(key);
             letGo();
-            var unused = gather(key, nextPatience, deadline).whenComplete((start, failure) -> {
+            var unused = gather(key, nextPatience, deadline, deadline).whenComplete((start, failure) -> {
                 if (failure == null) {
                     result.complete(start);
                 } else {
@@ -258,7 +281,15 @@ public final class Turns {
 
     /** The leader may hold the request a while longer, and would grant the oldest ticket a turn that nobody takes. */
     private CompletableFuture<Response> await(ByteString key, long deadline) {
-        return engine.call(request(key, false), deadline).whenComplete((granted, failure) -> {
+        interrupt = failure -> {};
+        onQueue.accept(key);
+        if (abandoned != null) {
+            return CompletableFuture.failedFuture(abandoned);
+        }
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        Call call = engine.calls.start(request(key, false), deadline, answer::complete, answer::completeExceptionally);
+        interrupt = failure -> engine.calls.fail(call, failure);
+        return answer.whenComplete((granted, failure) -> {
             if (failure != null) {
                 release(key);
             }

@@ -158,6 +158,11 @@ public final class Admission {
         locks.note(peers.getFrom(), new LockRule(peers.getLockFavoured(), peers.getLockCutoff()));
     }
 
+    /** Whether half of the room for requests is taken. Every step is then judged as a call. */
+    public boolean isCrowded() {
+        return requests.isCrowded();
+    }
+
     /** If true, the step counts as in progress until it leaves. Otherwise it must be judged as a call. */
     public boolean enter(Step step) {
         return !shares.mayHold(step.client) && requests.take(step);

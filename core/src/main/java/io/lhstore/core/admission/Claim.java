@@ -15,7 +15,7 @@ public abstract class Claim implements Call {
 
     private final Request request;
     final Priority priority;
-    final int bytes;
+    public final int bytes;
 
     /** Whether it is part of a transaction or snapshot, if it is work at all. */
     final boolean followsPermit;

@@ -82,11 +82,14 @@ final class RequestRoom {
         return new Refusal(reason, Loops.name(context.self(), context.layout) + " is overloaded");
     }
 
+    boolean isCrowded() {
+        return Math.max(requests, context.rows.unfinishedReads()) >= requestLimit / 2;
+    }
+
     /** Counts the step until it is given back, but only while there is so much room that no claim would be refused. */
     boolean take(Step step) {
         long bytes = bytesByPriority[Priority.LOCK.ordinal()] + bytesOf(step);
-        if (Math.max(requests, context.rows.unfinishedReads()) >= requestLimit / 2
-                || bytes + context.backlogBytes() > byteLimit / 2) {
+        if (isCrowded() || bytes + context.backlogBytes() > byteLimit / 2) {
             return false;
         }
         bytesByPriority[Priority.LOCK.ordinal()] = bytes;

@@ -10,6 +10,11 @@ public interface Network {
     /** To the client whose frames arrived under this connection number. */
     void reply(long connection, Frame frame);
 
+    /** False once that client's connection has closed. */
+    default boolean isOpen(long connection) {
+        return true;
+    }
+
     /** The bytes that wait to be sent to this node. */
     long queuedFor(String address);
 

@@ -6,13 +6,13 @@ import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.LockChains;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.Coordinator;
+import io.lhstore.protocol.request.Coordinator.Asker;
 import io.lhstore.protocol.request.LockAnswers;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of a small commit: locks every key while it takes the commit timestamp, decides, and tells the secondaries. */
@@ -34,14 +34,13 @@ final class CommitOrder extends Order {
     private Coordinator.@Nullable Conflict conflict;
     private @Nullable Runnable stopRenewing;
 
-    private CommitOrder(
-            ShortCoordinator coordinator, Request request, List<ByteString> keys, Consumer<Response.Builder> answer) {
-        super(coordinator, request, keys.size(), answer);
+    private CommitOrder(ShortCoordinator coordinator, Request request, List<ByteString> keys, Asker asker) {
+        super(coordinator, request, keys.size(), asker);
         this.keys = keys;
     }
 
     /** Null if it is no plain commit. */
-    static @Nullable CommitOrder of(ShortCoordinator coordinator, Request request, Consumer<Response.Builder> answer) {
+    static @Nullable CommitOrder of(ShortCoordinator coordinator, Request request, Asker asker) {
         Coordinate.Commit asked = request.getCoordinate().getCommit();
         if (asked.getWritesCount() > MOST_KEYS
                 || asked.getReadsCount() + asked.getReadTurnsCount() + asked.getRowsCount() > 0) {
@@ -58,7 +57,7 @@ final class CommitOrder extends Order {
             keys.add(key);
             bytes += key.size() + keys.getFirst().size() + write.getValue().size();
         }
-        return bytes > MOST_BYTES ? null : new CommitOrder(coordinator, request, keys, answer);
+        return bytes > MOST_BYTES ? null : new CommitOrder(coordinator, request, keys, asker);
     }
 
     @Override
@@ -91,6 +90,7 @@ final class CommitOrder extends Order {
         if (step.kind == Step.Kind.LOCK) {
             locks.add(step.index, step.readMark, step.excusal);
         }
+        noteAnswer(step);
         arrived();
     }
 
@@ -123,6 +123,7 @@ final class CommitOrder extends Order {
         } else {
             decision = step(Step.Kind.DECIDE, 0, keys.getFirst(), request.getTimestamp());
             decision.commit = commit;
+            expectAnswer(decision);
             decision.excusal = locks.excusal();
             coordinator.send(decision, false);
         }
@@ -152,20 +153,16 @@ final class CommitOrder extends Order {
 
     /** The next copy's first renewal would come late, so these go on beside it. */
     @Override
-    void leaveToGeneral(Request rest, Consumer<Response.Builder> reply) {
-        Runnable stop = stopRenewing;
-        Consumer<Response.Builder> then = stop == null
-                ? reply
-                : response -> {
-                    stop.run();
-                    reply.accept(response);
-                };
+    void leaveToGeneral(Request rest, Asker asker) {
+        if (stopRenewing != null) {
+            asker.whenAnswered(stopRenewing);
+        }
         if (decision != null) {
-            coordinator.general.repeat(rest, decision.toRequest().getCommit(), then);
+            coordinator.general.repeat(rest, decision.toRequest().getCommit(), asker);
         } else if (conflict == null) {
-            coordinator.general.serve(rest, then);
+            coordinator.general.serve(rest, asker);
         } else {
-            coordinator.general.giveUp(rest, conflict, then);
+            coordinator.general.giveUp(rest, conflict, asker);
         }
     }
 }

@@ -50,6 +50,7 @@ public final class Coordination {
 
     private Coordinator.@Nullable Factory factory;
     private @Nullable Run run;
+    private WaitingSteps waiting;
     private boolean inviting;
     private boolean isSmall;
     private long countedIn = -1;
@@ -82,6 +83,7 @@ public final class Coordination {
         this.router = router;
 
         this.admission = admission;
+        waiting = new WaitingSteps(context, router.directory);
     }
 
     public void use(Coordinator.Factory factory) {
@@ -94,35 +96,54 @@ public final class Coordination {
     }
 
     private void serve(long connection, Request request, boolean hasWaited) {
-        long id = request.getId();
-        // The coordinator has its own form of a commit, and the parsed one would take as much again.
-        Request again = request.getCoordinate().hasCommit() ? null : request;
-        long start = request.getTimestamp();
-        long arrivedAt = context.now();
-        Consumer<Response.Builder> reply = response -> {
+        forgetEarlierRun();
+        Asker asker = new Asker(connection, request);
+        Coordinate order = request.getCoordinate();
+        Response.Builder answer = answerAtOnce(request);
+        if (answer != null) {
+            asker.answer(answer);
+        } else if (factory == null) {
+            asker.answer(Response.newBuilder().setCode(Code.UNSUPPORTED));
+        } else if (!hasWaited && needsPermit(request) && admission.thin.mustAsk(request)) {
+            awaitPermit(connection, request);
+        } else {
+            context.count(order.hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
+            Coordinator coordinator = engage(factory);
+            if (order.hasRelease()) {
+                waiting.release(connection, order.getTicket());
+            }
+            Refusal overload = admission.judge(order, coordinator);
+            Response.Builder refusal = overload == null ? waiting.refusal(order) : context.refuse(overload);
+            if (refusal == null) {
+                coordinator.serve(request, asker);
+            } else {
+                asker.answer(refusal);
+            }
+        }
+    }
+
+    private final class Asker extends WaitingSteps.Step {
+        private final long id;
+        private final long start;
+        private final long arrivedAt = context.now();
+
+        /** The coordinator has its own form of a commit, and the parsed one would take as much again. */
+        private final @Nullable Request again;
+
+        Asker(long connection, Request request) {
+            waiting.super(connection, request);
+            id = request.getId();
+            start = request.getTimestamp();
+            again = request.getCoordinate().hasCommit() ? null : request;
+        }
+
+        @Override
+        void send(Response.Builder response) {
             if (context.slowCalls.isSlow(arrivedAt)) {
                 context.slowCalls.explain(start, again, arrivedAt, response);
             }
             if (id != 0) {
                 reply(connection, response.setId(id).build(), again);
-            }
-        };
-        Response.Builder answer = answerAtOnce(request);
-        if (answer != null) {
-            reply.accept(answer);
-        } else if (factory == null) {
-            reply.accept(Response.newBuilder().setCode(Code.UNSUPPORTED));
-        } else if (!hasWaited && needsPermit(request) && admission.thin.mustAsk(request)) {
-            awaitPermit(connection, request);
-        } else {
-            context.count(
-                    request.getCoordinate().hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
-            Coordinator coordinator = engage(factory);
-            Refusal refusal = admission.judge(request.getCoordinate(), coordinator);
-            if (refusal == null) {
-                coordinator.serve(request, reply);
-            } else {
-                reply.accept(context.refuse(refusal));
             }
         }
     }
@@ -178,10 +199,18 @@ public final class Coordination {
     }
 
     private Coordinator engage(Coordinator.Factory factory) {
-        Run current = current();
-        run = current != null ? current : new Run(factory);
+        forgetEarlierRun();
+        run = run != null ? run : new Run(factory);
         run.served = true;
         return run.coordinator;
+    }
+
+    /** Its steps will never leave their places. */
+    private void forgetEarlierRun() {
+        if (run != null && current() == null) {
+            run = null;
+            waiting = new WaitingSteps(context, router.directory);
+        }
     }
 
     private Response.@Nullable Builder answerAtOnce(Request request) {
@@ -244,6 +273,7 @@ public final class Coordination {
         Run current = current();
         if (current != null) {
             current.coordinator.tick(context.now());
+            waiting.tick();
         }
     }
 

@@ -235,6 +235,16 @@ public final class Directory {
         return reachable != 0 ? reachable : fallback;
     }
 
+    /** Whether the bucket seems unable to serve, as far as this node can tell. */
+    boolean lacksMajority(int bucket) {
+        Replica replica = replica(bucket);
+        if (replica != null) {
+            return replica.isLeaderless();
+        }
+        List<Integer> nodes = context.layout.replicas(bucket);
+        return 2 * nodes.stream().filter(this::isUsable).count() <= nodes.size();
+    }
+
     boolean isUsable(int node) {
         Member member = context.layout.member(node);
         return member != null && member.getState() != Member.State.DOWN && isReachable(node);

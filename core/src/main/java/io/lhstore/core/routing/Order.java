@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.Step;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.request.Coordinator;
+import io.lhstore.protocol.request.Coordinator.Asker;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's request in the hands of the {@link ShortCoordinator}. Answers only change its state: it acts when it is resumed. */
 abstract sealed class Order implements Step.Sender permits ReadOrder, CommitOrder {
@@ -21,15 +23,19 @@ abstract sealed class Order implements Step.Sender permits ReadOrder, CommitOrde
     final long began;
     long number;
 
-    private final Consumer<Response.Builder> answer;
+    private final Asker asker;
+
+    /** A bit for each step whose key has answered. */
+    private long answered;
+
     private long heldBytes;
     private boolean isGivenUp;
     private boolean hasEnded;
 
-    Order(ShortCoordinator coordinator, Request request, int keys, Consumer<Response.Builder> answer) {
+    Order(ShortCoordinator coordinator, Request request, int keys, Asker asker) {
         this.coordinator = coordinator;
         this.request = request;
-        this.answer = answer;
+        this.asker = asker;
         steps = new Step[keys];
         began = coordinator.context.now();
     }
@@ -48,8 +54,8 @@ abstract sealed class Order implements Step.Sender permits ReadOrder, CommitOrde
 
     abstract void issued(long timestamp);
 
-    void leaveToGeneral(Request rest, Consumer<Response.Builder> reply) {
-        coordinator.general.serve(rest, reply);
+    void leaveToGeneral(Request rest, Asker asker) {
+        coordinator.general.serve(rest, asker);
     }
 
     final int heldKeys() {
@@ -93,6 +99,24 @@ abstract sealed class Order implements Step.Sender permits ReadOrder, CommitOrde
         if (hasTimeout() && millisLeft(now) <= 0) {
             giveUp();
         }
+        int first = Long.numberOfTrailingZeros(~answered);
+        if (!isOver() && first < steps.length && steps[first] != null) {
+            asker.waits(new Coordinator.Wait(steps[first].key, false, heldKeys(), heldBytes, abandonment()));
+        }
+    }
+
+    /** See {@link Coordinator.Wait#abandon}. */
+    @Nullable
+    Runnable abandonment() {
+        return null;
+    }
+
+    final void noteAnswer(Step step) {
+        answered |= 1L << step.index;
+    }
+
+    final void expectAnswer(Step step) {
+        answered &= ~(1L << step.index);
     }
 
     private boolean hasTimeout() {
@@ -116,16 +140,17 @@ abstract sealed class Order implements Step.Sender permits ReadOrder, CommitOrde
         if (hasTimeout()) {
             rest.getCoordinateBuilder().setTimeoutMillis((int) Math.max(1, millisLeft(coordinator.context.now())));
         }
-        leaveToGeneral(rest.build(), answer);
+        leaveToGeneral(rest.build(), asker);
     }
 
     final void succeed(Response.Builder response) {
         end();
-        answer.accept(response);
+        asker.answer(response);
     }
 
-    private void end() {
+    final void end() {
         hasEnded = true;
+        asker.proceeds();
         hold(-heldBytes);
         coordinator.ended(this);
     }

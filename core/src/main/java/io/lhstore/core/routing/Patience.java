@@ -30,6 +30,12 @@ final class Patience {
         return context.now() - call.arrivedAt > holdMillis(call);
     }
 
+    /** Whether its sender has said that it would not wait so long. */
+    boolean hasRunOut(RoutedCall call) {
+        int asked = call.request().getTurn().getPatienceMillis();
+        return asked > 0 && context.now() - call.arrivedAt >= asked;
+    }
+
     boolean isSilent(int node) {
         return context.now() - context.peers.heardAt(node) > silenceMillis;
     }

@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.Step;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.Coordinator;
+import io.lhstore.protocol.request.Coordinator.Asker;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a few keys, at a snapshot that it may have to take first. It begins at the preview of that. */
@@ -26,15 +26,14 @@ final class ReadOrder extends Order {
     /** A bit for each value that has found no room. */
     private long omitted;
 
-    private ReadOrder(
-            ShortCoordinator coordinator, Request request, ByteString[] keys, Consumer<Response.Builder> answer) {
-        super(coordinator, request, keys.length, answer);
+    private ReadOrder(ShortCoordinator coordinator, Request request, ByteString[] keys, Asker asker) {
+        super(coordinator, request, keys.length, asker);
         this.keys = keys;
         missing = keys.length;
     }
 
     /** Null if it is no plain read. */
-    static @Nullable ReadOrder of(ShortCoordinator coordinator, Request request, Consumer<Response.Builder> answer) {
+    static @Nullable ReadOrder of(ShortCoordinator coordinator, Request request, Asker asker) {
         Coordinate.Read read = request.getCoordinate().getRead();
         if (read.getKeysCount() > MOST_KEYS || read.getTurnsCount() > 0) {
             return null;
@@ -46,7 +45,7 @@ final class ReadOrder extends Order {
                 return null;
             }
         }
-        return new ReadOrder(coordinator, request, keys, answer);
+        return new ReadOrder(coordinator, request, keys, asker);
     }
 
     @Override
@@ -92,6 +91,7 @@ final class ReadOrder extends Order {
             return;
         }
         missing--;
+        noteAnswer(step);
         int size = step.value == null ? 0 : step.value.size();
         if (missing == 0 || Coordinator.mayWait(valueBytes + size, coordinator.heldBytes(), coordinator.roomBytes)) {
             valueBytes += size;
@@ -117,6 +117,11 @@ final class ReadOrder extends Order {
         if (missing == 0 && (isConfirmed || Plants.isOn("preview-becomes-start"))) {
             succeed(Response.newBuilder().setTimestamp(snapshot).setCoordinated(found()));
         }
+    }
+
+    @Override
+    Runnable abandonment() {
+        return this::end;
     }
 
     private Coordinated.Builder found() {

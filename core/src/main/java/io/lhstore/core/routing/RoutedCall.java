@@ -1,6 +1,8 @@
 package io.lhstore.core.routing;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.Claim;
+import io.lhstore.core.admission.WaitingRoom;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.wire.Request;
@@ -45,6 +47,9 @@ final class RoutedCall extends Claim implements Runnable {
     /** What that said when the call had waited for a while. */
     @Nullable
     String heldBy;
+
+    /** Null unless it has had to wait. */
+    WaitingRoom.@Nullable Place place;
 
     int group;
 
@@ -160,6 +165,23 @@ final class RoutedCall extends Claim implements Runnable {
     @Override
     public void heldUpBy(Supplier<@Nullable String> cause) {
         holdup = cause;
+    }
+
+    @Override
+    public void waitsFor(ByteString key) {
+        router.waiting.forKey(this, key);
+    }
+
+    @Override
+    public boolean isWanted() {
+        return router.waiting.isWanted(this);
+    }
+
+    void leavePlace() {
+        if (place != null) {
+            place.leave();
+            place = null;
+        }
     }
 
     /** Its bucket may have found another leader meanwhile. */

@@ -14,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * coordinator, and so is an order that meets anything else, as one more copy. So this one never decides a failure.
  */
 final class ShortCoordinator implements Coordinator {
-    /** An order that has lasted this long is looked at in each tick. */
-    static final int SLOW_MILLIS = 100;
-
     final Basics context;
     final Coordinator.General general;
     final long roomBytes;
@@ -53,10 +49,10 @@ final class ShortCoordinator implements Coordinator {
     }
 
     @Override
-    public void serve(Request request, Consumer<Response.Builder> answer) {
-        Order order = orderOf(request, answer);
+    public void serve(Request request, Asker asker) {
+        Order order = orderOf(request, asker);
         if (order == null) {
-            general.serve(request, answer);
+            general.serve(request, asker);
             return;
         }
         order.number = ++lastNumber;
@@ -66,18 +62,18 @@ final class ShortCoordinator implements Coordinator {
         order.begin();
     }
 
-    private @Nullable Order orderOf(Request request, Consumer<Response.Builder> answer) {
+    private @Nullable Order orderOf(Request request, Asker asker) {
         Coordinate asked = request.getCoordinate();
         int millis = asked.getTimeoutMillis();
         if (asked.getTicket() != 0
-                || (millis != 0 && millis <= SLOW_MILLIS)
+                || (millis != 0 && millis <= STALLED_MILLIS)
                 || isStandby
                 || unstamped.size() >= Limits.TIMESTAMP_BATCH / 2) {
             return null;
         }
         return asked.hasCommit()
-                ? CommitOrder.of(this, request, answer)
-                : asked.hasRead() ? ReadOrder.of(this, request, answer) : null;
+                ? CommitOrder.of(this, request, asker)
+                : asked.hasRead() ? ReadOrder.of(this, request, asker) : null;
     }
 
     void send(Step step, boolean mayLinger) {
@@ -142,12 +138,15 @@ final class ShortCoordinator implements Coordinator {
     public void tick(long nowMillis) {
         general.tick(nowMillis);
         isStandby = StandbyPlans.running(context.layout.jobs()) != null;
+        // A review may end any order.
+        List<Order> slow = new ArrayList<>(0);
         for (Order order : orders.values()) {
-            if (nowMillis - order.began < SLOW_MILLIS) {
+            if (nowMillis - order.began < STALLED_MILLIS) {
                 break;
             }
-            order.review(nowMillis);
+            slow.add(order);
         }
+        slow.forEach(order -> order.review(nowMillis));
     }
 
     @Override

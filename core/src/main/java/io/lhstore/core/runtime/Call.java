@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.function.Supplier;
@@ -20,6 +21,14 @@ public interface Call {
 
     /** It waits for another transaction. If that lasts, its sender is told the cause, which is null once that is gone. */
     default void heldUpBy(Supplier<@Nullable String> cause) {}
+
+    /** It waits for this key's turn or lock. If too many do, this answers it, or another of them. */
+    default void waitsFor(ByteString key) {}
+
+    /** False if its sender is known to have stopped waiting. */
+    default boolean isWanted() {
+        return true;
+    }
 
     default void reply(Response.Code code) {
         reply(Response.newBuilder().setCode(code));

@@ -76,6 +76,7 @@ public final class SlowReads {
         private Call call;
         private Consumer<T> done;
         private @Nullable Supplier<@Nullable String> holdup;
+        private @Nullable ByteString awaited;
         private volatile boolean ended;
         private int copies;
         private @Nullable T kept;
@@ -132,6 +133,9 @@ public final class SlowReads {
             if (holdup != null) {
                 call.heldUpBy(holdup);
             }
+            if (awaited != null) {
+                call.waitsFor(awaited);
+            }
         }
 
         private void forget() {
@@ -166,6 +170,12 @@ public final class SlowReads {
         public void heldUpBy(Supplier<@Nullable String> cause) {
             holdup = cause;
             call.heldUpBy(cause);
+        }
+
+        @Override
+        public void waitsFor(ByteString key) {
+            awaited = key;
+            call.waitsFor(key);
         }
     }
 }

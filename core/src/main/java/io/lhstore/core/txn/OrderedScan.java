@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.BulkQueue;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Tenure;
@@ -82,6 +83,13 @@ final class OrderedScan {
         public void heldUpBy(Supplier<@Nullable String> cause) {
             if (isAnchor) {
                 call.heldUpBy(cause);
+            }
+        }
+
+        @Override
+        public void waitsFor(ByteString key) {
+            if (isAnchor) {
+                call.waitsFor(key);
             }
         }
 

@@ -24,7 +24,8 @@ public record Refusal(Reason reason, Code code, String detail) {
         COORDINATOR,
         ANSWERS,
         WORKERS,
-        CONNECTIONS;
+        CONNECTIONS,
+        WAITING;
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);

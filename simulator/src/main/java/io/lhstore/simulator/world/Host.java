@@ -545,6 +545,11 @@ public final class Host implements Wires.Endpoint {
         }
 
         @Override
+        public boolean isOpen(long connection) {
+            return wires.isOpen(connection);
+        }
+
+        @Override
         public long queuedFor(String address) {
             return 0;
         }

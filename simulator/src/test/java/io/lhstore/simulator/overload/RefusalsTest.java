@@ -106,6 +106,23 @@ class RefusalsTest extends Script {
     }
 
     @Test
+    void readsAreRefusedBeyondTheLimitOnRequests() {
+        settings = settings.with(Setting.REQUEST_LIMIT, 8);
+        start(3, 1);
+        long start = timestamp();
+        Hold<RaftMessage> entries = hold(RaftMessage.class, message -> message.getEntriesCount() > 0);
+        for (int key = 0; key < 8; key++) {
+            var _ = ask(leader(0), prewrite(key + "/", start, "0/", "v"));
+        }
+        assertRefused(getAt("k/", start), Code.OVERLOADED, "requests");
+        entries.release();
+        for (int key = 0; key < 8; key++) {
+            assertThat(await(ask(leader(0), rollback(key + "/", start))).getCode())
+                    .isEqualTo(Code.OK);
+        }
+    }
+
+    @Test
     void readsThatWaitForALockLeaveRoomForItsEnd() {
         settings = settings.with(Setting.REQUEST_LIMIT, 8).with(Setting.WAIT_MILLIS, 6000);
         start(3, 1);
@@ -116,7 +133,8 @@ class RefusalsTest extends Script {
             var _ = ask(leader(0), getAt("k/", later));
         }
         Response refusal = await(ask(leader(0), getAt("k/", later)));
-        assertThat(refusal.getReason()).isEqualTo("requests");
+        assertThat(refusal.getReason()).isEqualTo("waiting");
+        assertThat(refusal.getDetail()).contains("has been locked");
         assertThat(await(ask(leader(0), rollback("k/", start))).getCode()).isEqualTo(Code.OK);
     }
 }

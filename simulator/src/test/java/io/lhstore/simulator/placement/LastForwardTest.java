@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -85,15 +86,17 @@ class LastForwardTest extends Script {
         IntStream.range(0, 50).forEach(_ -> answers.add(await(ask(followers(0).getFirst(), request))));
         assertAllServed();
         long start = timestamp();
-        send(prewrite(KEY, start, KEY, "new"));
+        Host leader = leader(0);
+        Runnable repair = isolate(leader.port());
 
-        Request.Builder blocked = getAt(KEY, timestamp());
+        // No lease covers it, so it is in progress until the followers answer.
+        Request.Builder unconfirmed = getAt(KEY, start + Timestamps.ofMillis(60_000));
         List<CompletableFuture<Response>> reads =
-                IntStream.range(0, 50).mapToObj(_ -> ask(leader(0), blocked)).toList();
+                IntStream.range(0, 50).mapToObj(_ -> ask(leader, unconfirmed)).toList();
         world.run(50 * MILLI);
 
         assertThat(reads).filteredOn(read -> !read.isDone()).hasSizeBetween(15, 20);
-        send(rollback(KEY, start));
+        repair.run();
     }
 
     private Request.Builder forwardedOnce() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -39,10 +40,32 @@ class LongReadsTest extends Script {
                 .toList();
         world.run(50 * MILLI);
 
-        assertThat(reads.stream().filter(read -> !read.isDone())).hasSizeBetween(12, 14);
+        assertThat(reads.stream().filter(read -> !read.isDone()))
+                .as("an eighth of the room")
+                .hasSize(2);
         assertThat(reads.stream().filter(CompletableFuture::isDone))
                 .allMatch(read -> read.join().getCode() == Code.OVERLOADED);
         assertThat(await(ask(leader, getAt("short/", snapshot))).getCode()).isEqualTo(Code.OK);
+    }
+
+    @Test
+    void soAreReadsThatWaitForNoLock() {
+        settings = settings.with(Setting.BACKLOG_BYTES, 100_000);
+        start(3, 1);
+        Host leader = leader(0);
+        long beyondAnyLease = timestamp() + Timestamps.ofMillis(60_000);
+        Runnable repair = isolate(leader.port());
+
+        List<CompletableFuture<Response>> reads = Stream.generate(() ->
+                        ask(leader, getAt("k".repeat(8000) + "/", beyondAnyLease)))
+                .limit(40)
+                .toList();
+        world.run(50 * MILLI);
+        repair.run();
+
+        assertThat(reads.stream().filter(read -> !read.isDone())).hasSizeBetween(12, 14);
+        assertThat(reads.stream().filter(CompletableFuture::isDone))
+                .allMatch(read -> read.join().getCode() == Code.OVERLOADED);
     }
 
     @Test

@@ -5,7 +5,9 @@ import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -63,8 +65,19 @@ public final class HostedCalls extends Calls {
 
     @Override
     List<Call> watch(List<Call> all, long pause) {
-        all.removeIf(call -> call.deadline > timers.now());
+        all.removeIf(call -> !call.isOutOfTime(timers.now()));
         return all;
+    }
+
+    /** For each transaction that has calls from before that time, by its start: the oldest. */
+    public Map<Long, Call> unansweredSince(long time) {
+        Map<Long, Call> oldest = new HashMap<>();
+        for (Call call : pending.toList()) {
+            if (call.firstSentAt <= time && call.isKeyed()) {
+                oldest.putIfAbsent(call.request.getTimestamp(), call);
+            }
+        }
+        return oldest;
     }
 
     @Override

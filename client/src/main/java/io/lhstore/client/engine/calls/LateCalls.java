@@ -40,7 +40,7 @@ final class LateCalls {
             if (call.peer != null) {
                 streamedAt = Math.max(streamedAt, call.peer.streamedAt);
             }
-            if (call.deadline <= now && !isPageOnItsWay(call, now)) {
+            if (call.isOutOfTime(now) && !isPageOnItsWay(call, now)) {
                 expired.add(call);
             } else if (call.peer != null) {
                 checkOn(call, call.peer, now);

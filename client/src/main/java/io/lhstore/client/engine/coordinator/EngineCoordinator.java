@@ -6,6 +6,7 @@ import io.lhstore.client.ConflictException;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Commit;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Gets;
@@ -13,7 +14,9 @@ import io.lhstore.client.engine.NotPendingException;
 import io.lhstore.client.engine.Start;
 import io.lhstore.client.engine.Turns;
 import io.lhstore.client.engine.WriteList;
+import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Chain;
 import io.lhstore.client.engine.calls.HostedCalls;
 import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.protocol.Plants;
@@ -26,8 +29,10 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -45,10 +50,17 @@ public final class EngineCoordinator implements Coordinator.General {
     /** The objects that a key and its value need here. */
     private static final int KEY_OVERHEAD_BYTES = 112;
 
+    /** A client that has died or is cut off must not keep its place in a queue for long. A live one asks again. */
+    private static final int QUEUE_MILLIS = 1000;
+
+    private static final int REVIEW_MILLIS = STALLED_MILLIS / 2;
+
     private final Engine engine;
     private final HostedCalls calls;
     private final SweepSteps sweepSteps;
     private final long roomBytes;
+    private final Chain<Step> steps = new Chain<>();
+    private long nextReviewAt;
     private long heldKeys;
     private long heldBytes;
 
@@ -65,6 +77,11 @@ public final class EngineCoordinator implements Coordinator.General {
     @Override
     public void tick(long nowMillis) {
         engine.tick(nowMillis);
+        if (!steps.isEmpty() && nowMillis >= nextReviewAt) {
+            nextReviewAt = nowMillis + REVIEW_MILLIS;
+            Map<Long, Call> awaited = calls.unansweredSince(nowMillis - STALLED_MILLIS);
+            steps.toList().forEach(step -> step.review(awaited));
+        }
     }
 
     @Override
@@ -89,26 +106,24 @@ public final class EngineCoordinator implements Coordinator.General {
     }
 
     @Override
-    public void serve(Request request, Consumer<Response.Builder> answer) {
+    public void serve(Request request, Asker asker) {
         Coordinate order = request.getCoordinate();
-        Step step = new Step(request, answer);
+        Step step = new Step(request, asker);
         if (order.hasCommit()) {
-            step.commit(order, request.getTimestamp(), Commit::run);
+            step.commit(order, Commit::run);
         } else {
             step.await(take(step, order, request.getTimestamp(), deadlineOf(order)));
         }
     }
 
     @Override
-    public void giveUp(Request request, Conflict conflict, Consumer<Response.Builder> answer) {
-        new Step(request, answer)
-                .commit(request.getCoordinate(), request.getTimestamp(), commit -> commit.runAfter(conflict));
+    public void giveUp(Request request, Conflict conflict, Asker asker) {
+        new Step(request, asker).commit(request.getCoordinate(), commit -> commit.runAfter(conflict));
     }
 
     @Override
-    public void repeat(Request request, Request.Commit decision, Consumer<Response.Builder> answer) {
-        new Step(request, answer)
-                .commit(request.getCoordinate(), request.getTimestamp(), commit -> commit.runFrom(decision));
+    public void repeat(Request request, Request.Commit decision, Asker asker) {
+        new Step(request, asker).commit(request.getCoordinate(), commit -> commit.runFrom(decision));
     }
 
     @Override
@@ -129,20 +144,32 @@ public final class EngineCoordinator implements Coordinator.General {
 
     /** A request in its hands, whose memory counts until it has been answered and cleaned up after. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private final class Step {
-        private final Consumer<Response.Builder> answer;
+    private final class Step extends Chain.Link<Step> {
+        final Asker asker;
         final ByteString client;
         private final int keys;
         private final long bytes;
+        private final long start;
+        private final boolean isCommit;
+        private final long began = engine.timers.now();
 
         /** The snapshot that it opened, if its client had none. */
         @Nullable
         Start opened;
 
-        Step(Request request, Consumer<Response.Builder> answer) {
+        /** Its read of keys, once that has begun. */
+        @Nullable
+        Values values;
+
+        private boolean ended;
+        boolean isAbandoned;
+
+        Step(Request request, Asker asker) {
             Coordinate order = request.getCoordinate();
-            this.answer = answer;
+            this.asker = asker;
             client = request.getClient();
+            start = request.getTimestamp();
+            isCommit = order.hasCommit();
             keys = 1
                     + order.getRead().getKeysCount()
                     + order.getRead().getTurnsCount()
@@ -152,6 +179,34 @@ public final class EngineCoordinator implements Coordinator.General {
             bytes = request.getSerializedSize() + (long) KEY_OVERHEAD_BYTES * (keys - 1);
             heldKeys += keys;
             heldBytes += bytes;
+            steps.add(this);
+        }
+
+        void waits(ByteString key, boolean isForTurn, @Nullable Runnable abandon) {
+            asker.waits(new Wait(key, isForTurn, keys, bytes + (values == null ? 0 : values.bytes), abandon));
+        }
+
+        /** @param awaited by their transactions' starts, the calls that have long been unanswered */
+        void review(Map<Long, Call> awaited) {
+            Values read = values;
+            if (ended || (read == null && start == 0) || engine.timers.now() - began < STALLED_MILLIS) {
+                return;
+            }
+            ByteString missing = read == null ? null : read.stalledAt();
+            Call call = read == null ? awaited.get(start) : null;
+            if (read != null && missing != null) {
+                waits(missing, false, () -> abandon(read));
+            } else if (call != null) {
+                waits(call.key(), false, isCommit ? null : () -> calls.fail(call, abandoned()));
+            } else {
+                asker.proceeds();
+            }
+        }
+
+        /** The read may be at a preview, and must not begin again when the snapshot comes. */
+        private void abandon(Values read) {
+            isAbandoned = true;
+            read.failed(abandoned());
         }
 
         void await(CompletableFuture<Response.Builder> result) {
@@ -160,7 +215,7 @@ public final class EngineCoordinator implements Coordinator.General {
                     if (opened != null) {
                         opened.close();
                     }
-                    answer.accept(failure == null ? response : refusal(failure, Code.RETRY));
+                    asker.answer(failure == null ? response : refusal(failure, Code.RETRY));
                     end();
                 } catch (Throwable thrown) {
                     bug = thrown;
@@ -168,18 +223,17 @@ public final class EngineCoordinator implements Coordinator.General {
             });
         }
 
-        void commit(Coordinate order, long start, Function<Commit, CompletableFuture<Long>> run) {
+        void commit(Coordinate order, Function<Commit, CompletableFuture<Long>> run) {
             Commit commit = commitOf(order, start, deadlineOf(order));
             if (commit == null) {
-                answer.accept(
-                        refusal(Code.INVALID, "a key comes twice, or the primary is too long for so many writes"));
+                asker.answer(refusal(Code.INVALID, "a key comes twice, or the primary is too long for so many writes"));
                 end();
                 return;
             }
             commit.sendFor(client);
             run.apply(commit).whenComplete((timestamp, failure) -> {
                 try {
-                    answer.accept(
+                    asker.answer(
                             failure == null
                                     ? Response.newBuilder().setTimestamp(timestamp)
                                     : notCommitted(commit, failure));
@@ -191,6 +245,9 @@ public final class EngineCoordinator implements Coordinator.General {
         }
 
         private void end() {
+            ended = true;
+            steps.remove(this);
+            asker.proceeds();
             heldKeys -= keys;
             heldBytes -= bytes;
         }
@@ -220,7 +277,7 @@ public final class EngineCoordinator implements Coordinator.General {
                                                 start,
                                                 order.getAskRoom().getBytes())
                                         .setClient(step.client),
-                                deadline)
+                                Math.min(deadline, engine.timers.now() + QUEUE_MILLIS))
                         // With no locks to give up, it waits for a node that is full of them.
                         .thenApply(granted -> granted.getCode() == Code.CONFLICT
                                 ? refusal(Code.OVERLOADED, granted.getDetail()).setReason(granted.getReason())
@@ -243,13 +300,12 @@ public final class EngineCoordinator implements Coordinator.General {
 
     private CompletableFuture<Response.Builder> read(Step step, Coordinate order, long start, long deadline) {
         List<ByteString> keys = keys(order.getRead().getKeysList());
-        LongFunction<CompletableFuture<Response.Builder>> get =
-                timestamp -> new Values(keys, step.client, timestamp, deadline).read();
         if (start != 0 || order.getRead().getTurnsCount() == 0) {
-            return atStart(step, start, deadline, get);
+            return readAt(step, keys, start, deadline);
         }
         Turns turns = new Turns(engine);
         turns.client = step.client;
+        turns.onQueue = key -> step.waits(key, true, () -> turns.abandon(abandoned()));
         for (KeyName name : order.getRead().getTurnsList()) {
             ByteString key = Coordinator.keyOf(name);
             turns.want(key, order.getTicket());
@@ -257,8 +313,12 @@ public final class EngineCoordinator implements Coordinator.General {
                 turns.share(key);
             }
         }
-        return turns.acquire(deadline)
-                .thenCompose(spare -> atStart(step, spare, deadline, get))
+        return turns.acquire(Math.min(deadline, engine.timers.now() + QUEUE_MILLIS), deadline)
+                .thenCompose(spare -> {
+                    step.asker.proceeds();
+                    // A turn that has come at the last moment must not be lost for lack of time to read.
+                    return readAt(step, keys, spare, Math.max(deadline, engine.timers.now() + QUEUE_MILLIS));
+                })
                 .whenComplete((found, failure) -> {
                     if (failure != null) {
                         turns.releaseAll();
@@ -266,6 +326,21 @@ public final class EngineCoordinator implements Coordinator.General {
                         turns.used();
                     }
                 });
+    }
+
+    private CompletableFuture<Response.Builder> readAt(Step step, List<ByteString> keys, long start, long deadline) {
+        return atStart(step, start, deadline, timestamp -> {
+            if (step.isAbandoned) {
+                return CompletableFuture.failedFuture(abandoned());
+            }
+            step.asker.proceeds();
+            step.values = new Values(keys, step.client, timestamp, deadline);
+            return step.values.read();
+        });
+    }
+
+    private static StoreException abandoned() {
+        return new UnavailableException("the node has ended its wait");
     }
 
     private CompletableFuture<Response.Builder> atStart(
@@ -284,6 +359,8 @@ public final class EngineCoordinator implements Coordinator.General {
         private final Coordinated.Found[] found;
         private int missing;
         private int relays;
+        private long progressedAt = engine.timers.now();
+        private boolean hasEnded;
         private long bytes;
 
         Values(List<ByteString> keys, ByteString client, long timestamp, long deadline) {
@@ -295,8 +372,18 @@ public final class EngineCoordinator implements Coordinator.General {
 
         @Override
         protected void ended(@Nullable StoreException failure) {
+            hasEnded = true;
             heldBytes -= bytes;
             super.ended(failure);
+        }
+
+        /** The first key that is missing, if none has come for a while. */
+        @Nullable
+        ByteString stalledAt() {
+            int first = hasEnded || engine.timers.now() - progressedAt < STALLED_MILLIS
+                    ? -1
+                    : Arrays.asList(found).indexOf(null);
+            return first < 0 ? null : keys.get(first);
         }
 
         @Override
@@ -313,6 +400,7 @@ public final class EngineCoordinator implements Coordinator.General {
 
         @Override
         protected @Nullable StoreException judge(int index, Response response) {
+            progressedAt = engine.timers.now();
             relays = index == 0 ? response.getRelays() : relays;
             int size = response.getValue().size();
             boolean fits = --missing == 0 || Coordinator.mayWait(bytes + size, heldBytes, roomBytes);

@@ -370,6 +370,7 @@ public final class Cells {
         }
         cell.lockWaiters.add(call, action);
         call.heldUpBy(() -> cell.describeLock(context.now()));
+        call.waitsFor(cell.key);
         want(cell);
     }
 

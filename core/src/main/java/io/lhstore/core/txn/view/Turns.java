@@ -10,6 +10,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.ClientTag;
+import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -101,6 +102,12 @@ public final class Turns {
             }
         }
         grant(cell, queue);
+        if (queue.waiting.containsKey(ticket)) {
+            call.waitsFor(cell.key);
+            if (call.isAnswered()) {
+                queue.waiting.remove(ticket);
+            }
+        }
     }
 
     private String describe(Cell cell, Queue queue) {
@@ -212,6 +219,12 @@ public final class Turns {
         while (queue.holder == 0 && cell.lock == null && !queue.waiting.isEmpty()) {
             long ticket = queue.waiting.firstKey();
             Waiter next = queue.waiting.firstEntry().getValue();
+            if (!next.call.isAnswered() && !next.call.isWanted()) {
+                next.call.reply(Response.newBuilder()
+                        .setCode(Code.RETRY)
+                        .setReason(Refusal.Reason.WAITING.label())
+                        .setDetail(describe(cell, queue)));
+            }
             if (!next.call.isAnswered() && !next.shares() && !queue.readers.isEmpty()) {
                 return;
             }

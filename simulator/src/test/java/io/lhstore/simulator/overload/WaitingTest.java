@@ -1,0 +1,311 @@
+package io.lhstore.simulator.overload;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Programs;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.load.Worker;
+import io.lhstore.simulator.script.Script;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Wires.Weather;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many more requests wait for one key or bucket than a node has room for, or their senders have stopped waiting. */
+class WaitingTest extends Script {
+    private static final int LIMIT = 400;
+    private static final int CROWD = 3 * LIMIT;
+    private static final int BUCKETS = 8;
+    private static final String HOT = keyIn(0, BUCKETS, "hot");
+
+    private final List<CompletableFuture<?>> running = new ArrayList<>();
+    private boolean isOver;
+    private int commits;
+
+    @BeforeEach
+    void littleRoom() {
+        settings = settings.with(Setting.REQUEST_LIMIT, LIMIT);
+    }
+
+    @Test
+    void aHotKeyKeepsItsRateAndItsQueueLeavesRoomForOthers() {
+        start(3, BUCKETS);
+        keepIncrementing(client(), 8);
+        double best = rateOverSeconds(2);
+        for (int i = 0; i < CROWD / 100; i++) {
+            keepIncrementing(client(), 100);
+            world.run(100 * MILLI);
+        }
+        seconds(2);
+        assertThat(rateOverSeconds(2)).isGreaterThan(0.8 * best);
+        assertOthersAreServed(0);
+        finish();
+    }
+
+    /** The oldest goes first, so the head of the queue is always about to give up. */
+    @Test
+    void aQueueThatReachesTheTimeoutKeepsItsRate() {
+        settings = settings.with(Setting.REQUEST_LIMIT, 50_000);
+        start(3, BUCKETS);
+        cluster.wires.setWeather(new Weather(0, 0, Latency.steady(5 * MILLI)));
+        keepIncrementing(client(), 4);
+        double best = rateOverSeconds(3);
+        finish();
+        for (int i = 0; i < 100; i++) {
+            keepIncrementing(client(impatient(2000)), 4);
+            world.run(20 * MILLI);
+        }
+        seconds(2);
+        assertThat(rateOverSeconds(4)).isGreaterThan(0.8 * best);
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readersOfAStuckLockLeaveRoomForOthersAndForItsOwner(boolean thin) {
+        settings = settings.with(Setting.LOCK_EXPIRY_MILLIS, 60_000);
+        start(3, BUCKETS);
+        long owner = timestamp();
+        send(prewrite(HOT, owner, HOT, "v"));
+        long later = timestamp();
+        keepAsking(leader(0), _ -> thin ? reading(HOT).setTimestamp(later) : getAt(HOT, later));
+        assertOthersAreServed(0);
+        assertThat(await(ask(leader(0), rollback(HOT, owner))).getCode()).isEqualTo(Code.OK);
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gets", "prewrites", "thin reads", "thin commits"})
+    void callsForABucketWithoutAMajorityLeaveRoomForOthers(String kind) {
+        controlNodes = 3;
+        start(5, BUCKETS);
+        Host survivor = leader(0);
+        List<Host> lost = followers(0);
+        int sound = soundBucketOn(survivor, lost);
+        long start = timestamp();
+        lost.forEach(Host::crash);
+        seconds(5);
+        keepAsking(survivor, i -> about(kind, keyIn(0, BUCKETS, i + "-"), start));
+        assertOthersAreServed(sound, survivor);
+        isOver = true;
+        lost.forEach(Host::start);
+        finish();
+    }
+
+    @Test
+    void writesThatWaitForSlowFollowersLeaveRoomForOthers() {
+        controlNodes = 3;
+        start(5, BUCKETS);
+        Host leader = leader(0);
+        List<Host> slow = followers(0);
+        int sound = soundBucketOn(leader, slow);
+        long start = timestamp();
+        List<Runnable> mends =
+                slow.stream().map(host -> host.slowLog(600 * MILLI)).toList();
+        keepAsking(leader, i -> about("prewrites", keyIn(0, BUCKETS, i + "-"), start));
+        assertOthersAreServed(sound, leader);
+        mends.forEach(Runnable::run);
+        finish();
+    }
+
+    @Test
+    void thinClientsInAQueueLeaveRoomInTheirCoordinatorAndTheOldestKeepsItsPlace() {
+        start(3, BUCKETS);
+        long holder = holdTurn();
+        Host node = followers(0).getFirst();
+        keepAsking(node, i -> queueing(holder + 2 + i));
+        assertOthersAreServed(0, node);
+        CompletableFuture<Response> oldest = ask(node, queueing(holder + 1));
+        world.run(100 * MILLI);
+        isOver = true;
+        send(turn(holder, true));
+        assertThat(await(oldest).getCode()).isEqualTo(Code.OK);
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"released", "closed", "closed and direct", "silent"})
+    void theNextWriterDoesNotWaitForThoseThatHaveGone(String how) {
+        start(3, BUCKETS);
+        long holder = timestamp();
+        send(turn(holder, false));
+        Client gone = client();
+        String node = leader(0).self().getAddress();
+        for (int i = 1; i <= 10; i++) {
+            Request request = (how.endsWith("direct") ? turn(holder + i, false) : queueing(holder + i)).build();
+            var _ = on(gone, () -> gone.engine.call(node, request, 30_000));
+        }
+        world.run(100 * MILLI);
+        for (int i = 1; i <= 10 && how.equals("released"); i++) {
+            Request.Builder release = Request.newBuilder();
+            release.getCoordinateBuilder()
+                    .setTicket(holder + i)
+                    .getReleaseBuilder()
+                    .addTurns(name(HOT));
+            var _ = on(gone, () -> gone.engine.call(node, release.build(), 30_000));
+        }
+        // Its last requests leave, and it asks nothing again.
+        world.run(how.equals("released") ? 100 : 0);
+        gone.loop.end();
+        if (how.startsWith("closed")) {
+            cluster.wires.hangUp(gone.port);
+        }
+        world.run(100 * MILLI);
+        long began = world.now();
+        send(turn(holder, true));
+        send(turn(timestamp(), false));
+        assertThat(world.now() - began).isLessThan(how.equals("silent") ? 2 * SECOND : 100 * MILLI);
+    }
+
+    private int soundBucketOn(Host node, List<Host> faulty) {
+        List<Integer> both = faulty.stream().map(this::id).toList();
+        return IntStream.range(1, BUCKETS)
+                .filter(bucket -> cluster.layout.replicas(bucket).contains(id(node))
+                        && !cluster.layout.replicas(bucket).containsAll(both))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Request.Builder about(String kind, String key, long start) {
+        return switch (kind) {
+            case "gets" -> getAt(key, start);
+            case "prewrites" -> prewrite(key, start, key, "v");
+            case "thin reads" -> reading(key).setTimestamp(start);
+            default -> {
+                Request.Builder commit = Request.newBuilder().setTimestamp(start);
+                // A deletion, of which the history need not know.
+                commit.getCoordinateBuilder()
+                        .getCommitBuilder()
+                        .addWritesBuilder()
+                        .setKey(name(key));
+                yield commit;
+            }
+        };
+    }
+
+    private long holdTurn() {
+        long ticket = timestamp();
+        send(turn(ticket, false));
+        renew(ticket);
+        return ticket;
+    }
+
+    private void renew(long ticket) {
+        if (!isOver) {
+            var _ = ask(
+                    leader(0),
+                    request(HOT, ticket).setRenew(Request.Renew.newBuilder().setTurn(true)));
+            world.after(300 * MILLI, () -> renew(ticket));
+        }
+    }
+
+    private static Request.Builder turn(long ticket, boolean release) {
+        return request(HOT, ticket).setTurn(Request.Turn.newBuilder().setRelease(release));
+    }
+
+    private static KeyName name(String key) {
+        ByteString encoded = Recorded.encode(key);
+        return KeyName.newBuilder().setEncoded(encoded).build();
+    }
+
+    private static Request.Builder reading(String key) {
+        return Request.newBuilder()
+                .setCoordinate(Coordinate.newBuilder()
+                        .setRead(Coordinate.Read.newBuilder().addKeys(name(key))));
+    }
+
+    private static Request.Builder queueing(long ticket) {
+        Request.Builder read = reading(HOT);
+        read.getCoordinateBuilder().setTicket(ticket).getReadBuilder().addTurns(name(HOT));
+        return read;
+    }
+
+    /** A crowd arrives over a few seconds. Each asks again after any answer but OK. */
+    private void keepAsking(Host node, IntFunction<Request.Builder> requests) {
+        for (int i = 0; i < CROWD; i++) {
+            keepAsking(node, requests.apply(i));
+            world.run(2 * MILLI);
+        }
+    }
+
+    private void keepAsking(Host node, Request.Builder request) {
+        cluster.probe.ask(node, request, answer -> {
+            if (!isOver) {
+                world.after(answer.getCode() == Code.RETRY && answer.getReason().isEmpty() ? 0 : 2 * SECOND, () -> {
+                    if (!isOver) {
+                        keepAsking(node, request);
+                    }
+                });
+            }
+        });
+    }
+
+    private void assertOthersAreServed(int bucket) {
+        assertOthersAreServed(bucket, leader(bucket));
+    }
+
+    /** Each at the first try, by either way. */
+    private void assertOthersAreServed(int bucket, Host node) {
+        List<String> outcomes = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            String key = keyIn(bucket, BUCKETS, "cold" + i + "-");
+            for (Request.Builder read : List.of(getAt(key, timestamp()), reading(key))) {
+                long began = world.now();
+                Response answer = await(ask(node, read));
+                outcomes.add(world.now() - began > 100 * MILLI ? "late" : answer.getCode() + answer.getReason());
+            }
+            world.run(70 * MILLI);
+        }
+        assertThat(outcomes).isEqualTo(Collections.nCopies(outcomes.size(), "OK"));
+    }
+
+    private void keepIncrementing(Client client, int workers) {
+        for (int i = 0; i < workers; i++) {
+            running.add(on(client, () -> keepIncrementing(client)));
+        }
+    }
+
+    private CompletableFuture<Void> keepIncrementing(Client client) {
+        Programs.Program increment = (_, txn) -> txn.get(List.of(HOT))
+                .thenAccept(values ->
+                        txn.write(HOT, String.valueOf(Long.parseLong(values.getOrDefault(HOT, "0")) + 1)));
+        return new Worker(client, true)
+                .transact(increment, true)
+                .handle((_, failure) -> commits += failure == null ? 1 : 0)
+                .thenCompose(_ -> isOver ? CompletableFuture.completedFuture(null) : keepIncrementing(client));
+    }
+
+    private double rateOverSeconds(int seconds) {
+        int before = commits;
+        seconds(seconds);
+        double rate = (double) (commits - before) / seconds;
+        System.out.println("commits a second: " + rate);
+        return rate;
+    }
+
+    private void finish() {
+        isOver = true;
+        running.forEach(this::await);
+        seconds(2);
+        isOver = false;
+    }
+}
