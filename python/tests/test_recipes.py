@@ -104,7 +104,7 @@ def test_a_counter_takes_additions_without_conflicts_and_folds_them(cluster, sto
                 counter.add(tx, i)
                 counter.add(tx, -1)
             await asyncio.gather(*(tx.commit() for tx in transactions))
-            assert (await counter.get(), await counter.fold(), await counter.get()) == (170, 40, 170)
+            assert (await counter.get(), await counter.fold(), await counter.get()) == (170, 39, 170)
 
     monkeypatch.setattr("lhstore.aio.recipes._counter._ADDITIONS_PER_FOLD", 1 << 60)
     asyncio.run(main())
@@ -113,7 +113,7 @@ def test_a_counter_takes_additions_without_conflicts_and_folds_them(cluster, sto
     monkeypatch.setattr("lhstore.aio.recipes._counter._ADDITIONS_PER_FOLD", 1)
     with store.begin() as dropped:
         counter.add(dropped)
-    eventually(lambda: store.transact(lambda tx: list(tx.list(row))) == [("", (171).to_bytes(8))])
+    eventually(lambda: store.transact(lambda tx: [value for _, value in tx.list(row)]) == [(171).to_bytes(8)])
 
 
 def test_a_combiner_folds_each_addition_once_also_when_its_folds_must_shrink(store, row):
@@ -233,6 +233,28 @@ def test_a_version_conflicts_with_a_concurrent_deletion(store, row):
             early.commit()
 
 
+def test_a_version_conflicts_with_one_that_finds_the_row_deleted(store, row):
+    versions = Versions(3)
+    store.transact(lambda tx: versions.put(tx, row, "body", b"first"))
+    with store.begin() as earlier:
+        versions.put(earlier, row, "body", b"earlier")
+        with store.begin() as later:
+            later.delete_row(row)
+            versions.put(later, row, "body", b"later")
+            earlier.commit()
+            with pytest.raises(lhstore.ConflictError):
+                later.commit()
+
+
+def test_a_fold_writes_no_column_that_the_counter_did_not_have(store, row):
+    counter = Counter(store, row)
+    for _ in range(3):
+        store.transact(counter.add)
+    first = store.transact(lambda tx: next(iter(tx.list(row)))[0])
+    counter.fold()
+    assert store.transact(lambda tx: list(tx.list(row))) == [(first, (3).to_bytes(8))]
+
+
 def test_versions_are_the_last_few_with_their_commits(store, row):
     versions, commits = Versions(3), []
     store.transact(lambda tx: tx.put(row, "body@example.org", b"another column"))
@@ -244,7 +266,8 @@ def test_versions_are_the_last_few_with_their_commits(store, row):
         assert versions.get(tx, row, "body") == b"4"
         assert versions.list(tx, row, "body") == [(b"%d" % i, commits[i]) for i in (4, 3, 2)]
         assert versions.list(tx, row, "body", limit=1) == [(b"4", commits[4])]
-        assert [name for name, _ in tx.list(row)][:3] == [f"body@00000000000{i}" for i in (3, 4, 5)]
+        newest = int(tx.get(row, "body@").removeprefix(b"newest version "))
+        assert [name for name, _ in tx.list(row)][:4] == ["body@", *(f"body@{newest - i:012}" for i in (2, 1, 0))]
         versions.delete(tx, row, "body")
         assert versions.get(tx, row, "body") is None
         assert list(tx.list(row)) == [("body@example.org", b"another column")]

@@ -159,7 +159,8 @@ class MergingCombiner(_Folding[Merged[T]]):
 class Versions:
     """The last 1 to 1,000 values of a key, however old they are. Nothing fetches a value that it does not return.
 
-    Each has a column of its own: the key's, `@`, and a number of 12 digits. Concurrent changes of one key conflict.
+    Each has a column of its own: the key's, `@`, and a number of 12 digits. The one without a number names the newest.
+    Concurrent changes of one key conflict.
     """
 
     def __init__(self, keep: int) -> None:

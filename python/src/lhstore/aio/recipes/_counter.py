@@ -45,7 +45,7 @@ class Counter:
         return sum([int.from_bytes(delta, signed=True) async for _, delta in deltas])
 
     async def fold(self) -> int:
-        """Folds up to 50,000 deltas now, and says how many. The value does not change."""
+        """Folds up to 50,000 deltas into the first now, and says how many. The value does not change."""
         return await self._store._attempts().run(self._fold)
 
     def _begin_folds(self) -> asyncio.Task[None]:
@@ -69,13 +69,17 @@ class Counter:
             await asyncio.wait([self._folding or self._begin_folds()], timeout=seconds)
 
     async def _fold(self, attempt: Attempt, most: int = _DELTAS_PER_FOLD) -> int:
+        """It adds no column, since an import that brought back the folded ones would leave that beside them."""
         total = folded = 0
+        first = None
         async for column, delta in attempt.list_row(self._row, Columns(limit=most), self._table):
             if (more := total + int.from_bytes(delta, signed=True)) in LONG:
                 total = more
-                if column:
+                if first is None:
+                    first = column
+                else:
                     attempt.delete(self._row, column, self._table)
                     folded += 1
-        if folded:
-            attempt.put(self._row, b"", long_bytes(total), self._table)
+        if folded and first is not None:
+            attempt.put(self._row, first, long_bytes(total), self._table)
         return folded

@@ -4,13 +4,15 @@ import operator
 
 from lhstore._attempt import Attempt, Entry
 from lhstore._columns import Columns
-from lhstore._encoding import Name, encode
+from lhstore._encoding import Name, encode, millis_of
 from lhstore._tables import In
 from lhstore.aio.recipes._shared import Reader, Writer
 
 #: Each call lists the names of them all.
 _MOST = 1000
 _DIGITS = 12
+_MILLIS_AT_2026 = 1_767_225_600_000
+_HIGHEST_FIRST_NUMBER = 900_000_000_000
 
 
 class Versions:
@@ -26,8 +28,11 @@ class Versions:
         attempt = tx._attempt
         table = await attempt.tables.of(table)
         stored = await _newest_first(attempt, row, column, table)
+        number = _next(stored) if stored else _first_number(await attempt.start())
         with attempt.all_or_none():
-            attempt.put(row, _next(stored, column), value, table)
+            _exclude_older_clients(attempt, row, column, stored, table)
+            attempt.put(row, _head(column) + _digits(number), value, table)
+            attempt.put(row, _head(column), b"newest version " + _digits(number), table)
             for old in stored[self._keep - 1 :]:
                 attempt.delete(row, old, table)
 
@@ -44,9 +49,9 @@ class Versions:
         table = await attempt.tables.of(table)
         stored = await _newest_first(attempt, row, column, table)
         with attempt.all_or_none():
-            # The numbers begin anew, so a concurrent put would hide later ones if it didn't conflict.
-            for version in [*stored, _next(stored, column)]:
-                attempt.delete(row, version, table)
+            _exclude_older_clients(attempt, row, column, stored, table)
+            for name in [_head(column), *stored]:
+                attempt.delete(row, name, table)
 
     async def list(
         self, snapshot: Reader, row: Name, column: Name = b"", *, limit: int = _MOST, table: In = None
@@ -60,11 +65,29 @@ class Versions:
         return [entry for version in stored if (entry := await attempt.get_entry(row, version, table))]
 
 
-def _next(stored: list[bytes], column: Name) -> bytes:
-    return encode(column) + b"@%0*d" % (_DIGITS, int(stored[0][-_DIGITS:]) + 1 if stored else 1)
+def _head(column: Name) -> bytes:
+    return encode(column) + b"@"
+
+
+def _digits(number: int) -> bytes:
+    return b"%0*d" % (_DIGITS, number)
+
+
+def _first_number(start: int) -> int:
+    """The time, so that it is above the deleted versions that a rewind may yet bring back."""
+    return max(1, min(millis_of(start) - _MILLIS_AT_2026, _HIGHEST_FIRST_NUMBER))
+
+
+def _next(stored: list[bytes]) -> int:
+    return int(stored[0][-_DIGITS:]) + 1 if stored else 1
+
+
+def _exclude_older_clients(attempt: Attempt, row: Name, column: Name, stored: list[bytes], table: In) -> None:
+    """A client of 0.7.0 writes no head, and so conflicts only at this column."""
+    attempt.delete(row, _head(column) + _digits(_next(stored)), table)
 
 
 async def _newest_first(attempt: Attempt, row: Name, column: Name, table: In) -> list[bytes]:
-    prefix = encode(column) + b"@"
+    prefix = _head(column)
     listing = attempt.list_row(encode(row), Columns(prefix, reverse=True, keys_only=True), table)
     return [name async for name, _ in listing if len(name) == len(prefix) + _DIGITS and name[-_DIGITS:].isdigit()]

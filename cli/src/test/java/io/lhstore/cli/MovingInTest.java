@@ -293,7 +293,7 @@ class MovingInTest {
         Sweeps sweeps = store.admin().sweeps();
         AtomicLong id = new AtomicLong();
         try (Transaction tx = importing(sweeps.guard(table, store.timestamp()), table.key("site/page"))) {
-            ((BlockingTransaction) tx).checkAtCommit(() -> {
+            ((BlockingTransaction) tx).checkAtCommit(_ -> {
                 importHolds().forEach(store.admin().holds()::release);
                 id.set(sweeps.start(Sweep.Task.delete().table(table)).id());
             });
@@ -379,6 +379,35 @@ class MovingInTest {
                 .ok();
 
         assertThat(contents(table)).isEqualTo(Map.of(table.key("row"), "second"));
+    }
+
+    /** Another machine has no bookmark, and so repeats the earlier lines. */
+    @ParameterizedTest
+    @ValueSource(strings = {"here", "elsewhere"})
+    void aLaterLineAlsoReplacesWhatAnInterruptedRunHasWritten(String machine) {
+        Table table = held("continued-" + machine);
+        Function<String, String[]> command = state -> new String[] {
+            "import",
+            "-",
+            "--table=" + table,
+            "--unless-changed-since=" + table,
+            "--resume",
+            "--state=" + cli.folder().resolve(state),
+            tls
+        };
+        String first = line("page", "", "first") + line("gone", "", "first") + line("live", "", "first");
+        String rest = line("page", "", "second") + "{\"row\":\"gone\",\"deleted\":true}\n" + line("live", "", "second");
+        assertThat(cli.piped(first + "bad\n" + rest, command.apply("here")).err())
+                .contains("line 4");
+        put(table.key("live"));
+
+        cli.piped(first + rest, command.apply(machine)).ok();
+
+        Map<Key, String> expected = Map.of(table.key("page"), "second", table.key("live"), "live");
+        assertThat(contents(table)).isEqualTo(expected);
+        // Once it has ended, its writes count as changes.
+        assertThat(importInto(table, first).err()).contains("imported 0 keys");
+        assertThat(contents(table)).isEqualTo(expected);
     }
 
     @Test

@@ -50,6 +50,7 @@ public final class Bookmark {
     private final CRC32C checksum = new CRC32C();
     private final ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
     private @Nullable Path file;
+    private String input = "";
     private boolean unwritable;
     private Cursor began = Cursor.EMPTY;
     private Place earlier = Place.START;
@@ -113,6 +114,16 @@ public final class Bookmark {
         return !began.equals(Cursor.EMPTY);
     }
 
+    /** Once it is open: a name that runs share if they have the same part, and the same first key and value. */
+    String input() {
+        return input;
+    }
+
+    /** Once it is open: a timestamp from before this run's writes. */
+    long began() {
+        return began.timestamp();
+    }
+
     synchronized long committedLine() {
         return committed.line;
     }
@@ -147,8 +158,8 @@ public final class Bookmark {
         try (Snapshot now = store.snapshot()) {
             began = now.cursor();
         }
-        Path named =
-                folder.resolve("%x-%s-%08x".formatted(began.generation(), part.replace("/", "-of-"), read.checksum));
+        input = "%x-%s-%08x".formatted(began.generation(), part.replace("/", "-of-"), read.checksum);
+        Path named = folder.resolve(input);
         file = named;
         if (resumes && Files.exists(named)) {
             earlier = placeIn(named);

@@ -91,6 +91,9 @@ public final class JsonLines {
                     badLine = e;
                 }
                 loader.finish();
+                if (live != null && badLine == null) {
+                    live.end();
+                }
             } catch (IOException | RuntimeException e) {
                 if (!bookmark.isOpen()) {
                     throw new UnfinishedException("nothing was imported, so run the same command again", e);

@@ -9,56 +9,96 @@ import io.lhstore.client.Table;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.SweepGuard;
+import io.lhstore.client.driver.VersionColumns;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What others have written or deleted since a hold, which an import leaves alone. It is looked up in the transaction
  * that writes, so a write that comes after the look conflicts, and is found by the next attempt.
  */
 public final class LiveWrites implements AutoCloseable {
+    private final Store store;
+    private final Table table;
     private final Holds.Hold hold;
     private final SweepGuard sweeps;
+    private final Bookmark bookmark;
+    private @Nullable ImportMarks marks;
 
-    /** This run's own commits. They replaced nothing of others', so a later line may replace them. */
-    private final Set<Long> own = ConcurrentHashMap.newKeySet();
-
-    private LiveWrites(Holds.Hold hold, SweepGuard sweeps) {
-        this.sweeps = sweeps;
+    private LiveWrites(Store store, Table table, Holds.Hold hold, Bookmark bookmark) {
+        this.store = store;
+        this.table = table;
         this.hold = hold;
+        this.bookmark = bookmark;
+        sweeps = store.admin().sweeps().guard(table, hold.timestamp());
     }
 
-    public static LiveWrites since(String hold, Table table, Store store) {
+    public static LiveWrites since(String hold, Table table, Bookmark bookmark, Store store) {
         return store.admin().holds().list().stream()
                 .filter(held -> held.name().equals(hold))
                 .findFirst()
-                .map(held -> new LiveWrites(held, store.admin().sweeps().guard(table, held.timestamp())))
+                .map(held -> new LiveWrites(store, table, held, bookmark))
                 .orElseThrow(() -> new BadInputException(
                         "there is no hold named " + hold + ", or it has ended: `lhstore hold list` shows the holds"));
+    }
+
+    long timestamp() {
+        return hold.timestamp();
     }
 
     /** The cells that the transaction may write. */
     List<Cell> without(List<Cell> cells, Transaction transaction) {
         Set<Key> keys = cells.stream().map(Cell::key).collect(Collectors.toCollection(HashSet::new));
         try {
-            Map<Key, Long> changed = transaction.changedSince(hold.timestamp(), keys);
-            changed.values().removeIf(own::contains);
-            keys.removeAll(changed.keySet());
+            removeChanged(keys, transaction);
             keys.removeAll(sweeps.swept(transaction, keys));
             keys.removeAll(transaction.inRowsDeletedSince(hold.timestamp(), keys));
         } catch (SnapshotTooOldException e) {
             throw new SnapshotTooOldException("what has changed since the hold " + hold.name()
                     + " is no longer known, as after its end or a restore: " + e.getMessage());
         }
+        if (!keys.isEmpty()) {
+            marks().markAtCommit(transaction);
+        }
         return cells.stream().filter(cell -> keys.contains(cell.key())).toList();
     }
 
-    void imported(long commit) {
-        own.add(commit);
+    /**
+     * This import's own commits replaced nothing of others', so a later line may replace them. A key's versions have all
+     * changed if a worker has written their head.
+     */
+    private void removeChanged(Set<Key> keys, Transaction transaction) {
+        Map<Key, Key> heads = new HashMap<>();
+        keys.forEach(key -> VersionColumns.having(key).ifPresent(columns -> heads.put(key, columns.head())));
+        Set<Key> asked = new HashSet<>(keys);
+        asked.addAll(heads.values());
+        Map<Key, Long> changed = transaction.changedSince(hold.timestamp(), asked);
+        changed.values().removeAll(marks().ofThisImport(changed.values()));
+        keys.removeAll(changed.keySet());
+
+        changed.keySet().retainAll(new HashSet<>(heads.values()));
+        changed.values().removeAll(marks().ofAnyImport(changed.values()));
+        keys.removeIf(key -> changed.containsKey(heads.get(key)));
+    }
+
+    /** The input is known once its first key has been read. */
+    private synchronized ImportMarks marks() {
+        if (marks == null) {
+            marks = new ImportMarks(store, table, hold.timestamp(), bookmark.input());
+        }
+        return marks;
+    }
+
+    /** All of the input has committed. */
+    void end() {
+        if (bookmark.isOpen()) {
+            marks().end();
+        }
     }
 
     @Override

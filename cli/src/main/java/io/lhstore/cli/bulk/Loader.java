@@ -3,7 +3,6 @@ package io.lhstore.cli.bulk;
 import io.lhstore.backup.archive.Tasks;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Store;
-import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Keys;
 import java.io.IOException;
 import java.time.Duration;
@@ -130,14 +129,15 @@ final class Loader implements AutoCloseable {
 
     private Batch write(Batch batch) {
         long began = System.nanoTime();
-        Transaction done = store.transact(tx -> {
+        store.transact(tx -> {
             batch.written = live == null ? batch.cells : live.without(batch.cells, tx);
-            batch.written.forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
-            return tx;
+            ImportedVersions.makeWay(
+                    tx, batch.written, live == null ? bookmark.began() : live.timestamp(), live != null);
+            batch.written.stream()
+                    .map(ImportedVersions::marked)
+                    .forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
+            return true;
         });
-        if (live != null && !batch.written.isEmpty()) {
-            live.imported(done.commitTimestamp());
-        }
         batch.took = Duration.ofNanos(System.nanoTime() - began);
         return batch;
     }

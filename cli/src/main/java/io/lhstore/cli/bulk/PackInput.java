@@ -103,7 +103,7 @@ public final class PackInput {
     }
 
     private static Stored stored(Cell cell) {
-        byte[] value = cell.value();
+        byte[] value = ImportedVersions.marked(cell).value();
         return new Stored(
                 cell.key().encoded(),
                 value == null

@@ -236,7 +236,7 @@ public final class BulkCommands {
             Progress progress = new Progress(System.err, "imported");
             Table into = table.in(store);
             boolean hasAdditions;
-            try (LiveWrites live = hold == null ? null : LiveWrites.since(hold, into, store)) {
+            try (LiveWrites live = hold == null ? null : LiveWrites.since(hold, into, bookmark, store)) {
                 hasAdditions = JsonLines.load(in, into, rows, bookmark, live, store, progress);
             }
             System.err.println(progress);

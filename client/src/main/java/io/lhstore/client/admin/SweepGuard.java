@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.NullMarked;
 
@@ -53,7 +54,7 @@ public final class SweepGuard implements AutoCloseable {
     /** The ids of the sweeps that were recorded before it could keep any out. */
     private final Set<Long> earlier;
 
-    private final Runnable check = this::checkHold;
+    private final LongConsumer check = this::checkHold;
 
     /** The timestamp of the hold under which it last found no new deletion. A hold that it takes again has another. */
     private volatile long heldAt;
@@ -103,7 +104,7 @@ public final class SweepGuard implements AutoCloseable {
     }
 
     /** If the hold outlasts the choice of a commit's timestamp, each deletion that is yet to begin has a higher one. */
-    private void checkHold() {
+    private void checkHold(long unusedCommit) {
         if (holds.list().stream().noneMatch(hold -> hold.name().equals(name) && hold.timestamp() == heldAt)) {
             renew();
         }

@@ -53,6 +53,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -73,7 +74,7 @@ public final class BlockingTransaction implements Transaction {
     /** Made beforehand, since the first use of a lambda takes more stack than a caller that unwinds may have. */
     private final Consumer<Engine> closing;
 
-    private @Nullable Runnable check;
+    private @Nullable LongConsumer check;
     private volatile long start;
     private volatile long committed;
     private volatile boolean ended;
@@ -486,34 +487,29 @@ public final class BlockingTransaction implements Transaction {
     }
 
     /**
-     * The committing thread runs the check once the keys are locked and the commit timestamp is chosen. So what it finds
+     * The committing thread runs the check once the keys are locked and the commit timestamp, which it gets, is chosen. So what it finds
      * has not happened yet comes after the commit. If it throws, so does the commit, which is rolled back.
      */
-    public void checkAtCommit(Runnable check) {
+    public void checkAtCommit(LongConsumer check) {
         checkOpen();
-        Runnable earlier = this.check;
-        this.check = earlier == null || earlier.equals(check)
-                ? check
-                : () -> {
-                    earlier.run();
-                    check.run();
-                };
+        LongConsumer earlier = this.check;
+        this.check = earlier == null || earlier.equals(check) ? check : earlier.andThen(check);
     }
 
-    private long awaitCheckedCommit(Runnable check) {
-        CompletableFuture<Void> chosen = new CompletableFuture<>();
+    private long awaitCheckedCommit(LongConsumer check) {
+        CompletableFuture<Long> chosen = new CompletableFuture<>();
         CompletableFuture<Boolean> verdict = new CompletableFuture<>();
         CompletableFuture<Long> result = session.submit(engine -> txn.commit(
                 writes,
-                commit -> commit.runIf(() -> {
-                    chosen.complete(null);
+                commit -> commit.runIf(timestamp -> {
+                    chosen.complete(timestamp);
                     return verdict;
                 })));
         boolean passed = false;
         try {
             joinCommit(CompletableFuture.anyOf(chosen, result));
             if (chosen.isDone()) {
-                check.run();
+                check.accept(chosen.join());
                 passed = true;
             }
         } finally {

@@ -2,7 +2,6 @@ package io.lhstore.client.recipes;
 
 import io.lhstore.client.Columns;
 import io.lhstore.client.Entry;
-import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
@@ -21,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * A counter that any number of transactions may add to without conflicting. Each addition writes a delta to a column of
  * its own, and the value is the sum of the row. Now and then an addition also starts background transactions that
- * fold the deltas into the empty column. The first time, it waits for them, since the program may be about to end. The row must hold nothing else. Thread-safe.
+ * fold the deltas into the first column. The first time, it waits for them, since the program may be about to end. The row must hold nothing else. Thread-safe.
  */
 public final class Counter {
     private static final int ADDITIONS_PER_FOLD = 1000;
@@ -37,7 +36,6 @@ public final class Counter {
     private final Store store;
     private final Table table;
     private final byte[] row;
-    private final Key base;
     private final AtomicBoolean folding = new AtomicBoolean();
     private final AtomicBoolean hasWaited = new AtomicBoolean();
 
@@ -49,7 +47,6 @@ public final class Counter {
         this.store = store;
         this.table = table;
         this.row = Keys.utf8(row);
-        this.base = table.key(row);
     }
 
     /** Adds in a transaction of its own. */
@@ -118,11 +115,12 @@ public final class Counter {
                 .longValueExact();
     }
 
-    /** Folds up to 50,000 deltas now, and returns how many. The value does not change. */
+    /** Folds up to 50,000 deltas into the first now, and returns how many. The value does not change. */
     public int fold() {
         return store.transact(tx -> fold(tx, DELTAS_PER_FOLD));
     }
 
+    /** It adds no column, since an import that brought back the folded ones would leave that beside them. */
     private int fold(Transaction transaction, int most) {
         List<Entry> entries =
                 transaction.list(table, row, Columns.all().limit(most)).toList();
@@ -134,13 +132,13 @@ public final class Counter {
                 continue;
             }
             sum += delta;
-            if (!entry.key().equals(base)) {
+            if (!entry.key().equals(entries.get(0).key())) {
                 transaction.delete(entry.key());
                 deltas++;
             }
         }
         if (deltas > 0) {
-            transaction.put(base, bytes(sum));
+            transaction.put(entries.get(0).key(), bytes(sum));
         }
         return deltas;
     }

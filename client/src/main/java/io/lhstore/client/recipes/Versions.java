@@ -1,25 +1,21 @@
 package io.lhstore.client.recipes;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import io.lhstore.client.Columns;
 import io.lhstore.client.DatedEntry;
-import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
-import io.lhstore.client.Table;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.driver.VersionColumns;
+import io.lhstore.protocol.Timestamps;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * The last few values of a key, however old they are. Each has a column of its own: the key's, {@code @}, and a number of
  * 12 digits. Nothing fetches a value that it does not return. Thread-safe.
  *
- * <p>Concurrent puts and deletions of one key write the same number, and so conflict, as plain ones do.
+ * <p>Every put and deletion also writes the column without a number, which names the newest. So concurrent ones conflict,
+ * as plain ones do, and an import knows which versions came after its own.
  *
  * <pre>{@code
  * Versions bodies = new Versions(3);
@@ -30,7 +26,8 @@ public final class Versions {
     /** Each call lists the names of them all. */
     private static final int MOST = 1000;
 
-    private static final Pattern NUMBER = Pattern.compile("[0-9]{12}");
+    private static final long MILLIS_AT_2026 = 1_767_225_600_000L;
+    private static final long HIGHEST_FIRST_NUMBER = 900_000_000_000L;
 
     private final int keep;
 
@@ -44,21 +41,25 @@ public final class Versions {
 
     /** Adds the newest, and deletes those that are then too many. */
     public void put(Transaction transaction, Key key, byte[] value) {
-        List<Key> stored = newestFirst(transaction, key);
+        VersionColumns columns = VersionColumns.of(key);
+        List<Key> stored = columns.newestFirst(transaction);
+        long number = stored.isEmpty() ? firstNumber(transaction) : next(columns, stored);
         transaction.allOrNone(() -> {
-            transaction.put(next(stored, key), value);
+            excludeOlderClients(transaction, columns, stored);
+            transaction.put(columns.version(number), value);
+            transaction.put(columns.head(), new VersionColumns.Head(number, false).bytes());
             stored.stream().skip(keep - 1L).forEach(transaction::delete);
         });
     }
 
     /** The newest. */
     public Optional<byte[]> get(Snapshot snapshot, Key key) {
-        return newestFirst(snapshot, key).stream().findFirst().flatMap(snapshot::get);
+        return VersionColumns.of(key).newestFirst(snapshot).stream().findFirst().flatMap(snapshot::get);
     }
 
     /** The newest first, each with its commit's timestamp. They are fetched as the stream is consumed. */
     public Stream<DatedEntry> list(Snapshot snapshot, Key key) {
-        return newestFirst(snapshot, key).stream()
+        return VersionColumns.of(key).newestFirst(snapshot).stream()
                 .limit(keep)
                 .map(snapshot::getEntry)
                 .flatMap(Optional::stream);
@@ -66,34 +67,27 @@ public final class Versions {
 
     /** Deletes them all. */
     public void delete(Transaction transaction, Key key) {
-        List<Key> stored = newestFirst(transaction, key);
+        VersionColumns columns = VersionColumns.of(key);
+        List<Key> stored = columns.newestFirst(transaction);
         transaction.allOrNone(() -> {
+            excludeOlderClients(transaction, columns, stored);
+            transaction.delete(columns.head());
             stored.forEach(transaction::delete);
-            // The numbers begin anew, so a concurrent put would hide later ones if it didn't conflict.
-            transaction.delete(next(stored, key));
         });
     }
 
-    private static Key next(List<Key> stored, Key key) {
-        long number = stored.isEmpty() ? 1 : Long.parseLong(suffix(stored.get(0), key)) + 1;
-        return key.withColumn((prefix(key) + String.format(Locale.ROOT, "%012d", number)).getBytes(ISO_8859_1));
+    /** The time, so that it is above the deleted versions that a rewind may yet bring back. */
+    private static long firstNumber(Transaction transaction) {
+        long millis = Timestamps.millis(transaction.timestamp()) - MILLIS_AT_2026;
+        return Math.max(1, Math.min(millis, HIGHEST_FIRST_NUMBER));
     }
 
-    private static List<Key> newestFirst(Snapshot snapshot, Key key) {
-        Columns columns = Columns.startingWith(prefix(key).getBytes(ISO_8859_1))
-                .keysOnly()
-                .backwards();
-        return snapshot.list(new Table("", key.tableId()), key.row(), columns)
-                .map(Entry::key)
-                .filter(version -> NUMBER.matcher(suffix(version, key)).matches())
-                .toList();
+    /** A client of 0.7.0 writes no head, and so conflicts only at this column. */
+    private static void excludeOlderClients(Transaction transaction, VersionColumns columns, List<Key> stored) {
+        transaction.delete(columns.version(next(columns, stored)));
     }
 
-    private static String prefix(Key key) {
-        return new String(key.column(), ISO_8859_1) + "@";
-    }
-
-    private static String suffix(Key version, Key key) {
-        return new String(version.column(), ISO_8859_1).substring(key.column().length + 1);
+    private static long next(VersionColumns columns, List<Key> stored) {
+        return stored.isEmpty() ? 1 : columns.number(stored.get(0)) + 1;
     }
 }

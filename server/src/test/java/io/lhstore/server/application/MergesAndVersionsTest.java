@@ -170,15 +170,16 @@ class MergesAndVersionsTest {
                     .extracting(DatedEntry::timestamp)
                     .isSorted()
                     .doesNotContain(0L);
-            assertThat(kept.getFirst().key()).isEqualTo(key.withColumn("content@000000000012"));
-            assertThat(tx.list(pages, "example.org/", "")).hasSize(4);
+            String number = "%012d".formatted(newestNumber(tx, bodies, key));
+            assertThat(kept.getFirst().key()).isEqualTo(key.withColumn("content@" + number));
+            assertThat(tx.get(key.withColumn("content@"))).contains(bytes("newest version " + number));
+            assertThat(tx.list(pages, "example.org/", "")).hasSize(6);
             bodies.delete(tx, key);
             assertThat(bodies.get(tx, key)).isEmpty();
             assertThat(bodies.get(tx, neighbour)).contains(bytes("other"));
         }
     }
 
-    /** A deletion begins the numbers anew, so a put from before it would hide later ones. */
     @Test
     void aPutConflictsWithAConcurrentDeletion() {
         Versions bodies = new Versions(3);
@@ -191,6 +192,47 @@ class MergesAndVersionsTest {
 
             assertThatThrownBy(early::commit).isInstanceOf(ConflictException.class);
         }
+    }
+
+    @Test
+    void aPutConflictsWithOneThatFindsTheRowDeleted() {
+        Versions bodies = new Versions(3);
+        Key key = pages.key("example.com/", "content");
+        together(1, tx -> bodies.put(tx, key, bytes("first")));
+
+        try (Transaction earlier = store.begin();
+                Transaction later = store.begin()) {
+            bodies.put(earlier, key, bytes("earlier"));
+            later.deleteRow(pages, "example.com/");
+            bodies.put(later, key, bytes("later"));
+            earlier.commit();
+
+            assertThatThrownBy(later::commit).isInstanceOf(ConflictException.class);
+        }
+    }
+
+    /** A client of 0.7.0 writes nothing but the next number. */
+    @Test
+    void aFirstPutConflictsWithThatOfAnOlderClientAndSeesItsLaterOnes() {
+        Versions bodies = new Versions(3);
+        Key key = pages.key("example.edu/", "content");
+        try (Transaction old = store.begin()) {
+            old.put(key.withColumn("content@000000000001"), bytes("old"));
+            together(1, tx -> bodies.put(tx, key, bytes("new")));
+            assertThatThrownBy(old::commit).isInstanceOf(ConflictException.class);
+        }
+
+        together(
+                1,
+                tx -> tx.put(
+                        key.withColumn("content@%012d".formatted(newestNumber(tx, bodies, key) + 1)), bytes("old")));
+
+        together(1, tx -> assertThat(bodies.get(tx, key)).contains(bytes("old")));
+    }
+
+    private static long newestNumber(Transaction tx, Versions bodies, Key key) {
+        byte[] column = bodies.list(tx, key).findFirst().orElseThrow().key().column();
+        return Long.parseLong(new String(column, UTF_8).substring("content@".length()));
     }
 
     private static void together(int transactions, Consumer<Transaction> writes) {
