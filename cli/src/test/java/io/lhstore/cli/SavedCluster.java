@@ -1,6 +1,7 @@
 package io.lhstore.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
@@ -24,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes an archive for {@link SavedClusterTest}: the folders of three nodes that were killed in the midst of their work,
@@ -62,25 +64,47 @@ final class SavedCluster implements AutoCloseable {
     static final byte[] AFTER = "after".repeat(20).getBytes(UTF_8);
 
     final Cli cli;
-    private final List<Process> nodes = new ArrayList<>();
+    private final Process[] nodes = new Process[FOLDERS.size()];
+    private final List<String> options;
 
     /** The nodes' name leads to a loopback address of this run's own. */
     SavedCluster(Path folder, String... options) throws IOException {
         int host = ThreadLocalRandom.current().nextInt(1, 255 * 255);
         Files.writeString(folder.resolve("hosts"), "127.%d.%d.1 saved.invalid%n".formatted(1 + host / 255, host % 255));
         cli = new Cli(folder, ADDRESSES);
-        for (String data : FOLDERS) {
-            String address = ADDRESSES.split(",", -1)[nodes.size()];
-            List<String> arguments = new ArrayList<>(List.of("node", "--data", data, "--listen", address));
-            arguments.addAll(List.of("--machine", data, "--memory", "512MiB", "--set", "notification-bytes=64KiB"));
-            arguments.addAll(
-                    List.of("--end-with", Long.toString(ProcessHandle.current().pid())));
-            arguments.addAll(List.of(options));
-            nodes.add(cli.process(arguments)
-                    .redirectErrorStream(true)
-                    .redirectOutput(folder.resolve(data + ".log").toFile())
-                    .start());
+        this.options = List.of(options);
+        for (int node = 0; node < FOLDERS.size(); node++) {
+            start(node);
         }
+    }
+
+    void start(int node) throws IOException {
+        String data = FOLDERS.get(node);
+        List<String> arguments = new ArrayList<>(
+                List.of("node", "--data", data, "--listen", ADDRESSES.split(",", -1)[node]));
+        arguments.addAll(List.of("--machine", data, "--memory", "512MiB", "--set", "notification-bytes=64KiB"));
+        arguments.addAll(
+                List.of("--end-with", Long.toString(ProcessHandle.current().pid())));
+        arguments.addAll(options);
+        nodes[node] = cli.process(arguments)
+                .redirectErrorStream(true)
+                .redirectOutput(cli.folder().resolve(data + ".log").toFile())
+                .start();
+    }
+
+    void kill(int node) {
+        nodes[node].destroyForcibly().onExit().join();
+    }
+
+    /** Runs that class's {@code main}, and compares the replicas. Only a process of its own can be given the nodes' name. */
+    void check(Class<?> program, String... arguments) throws IOException, InterruptedException {
+        ProcessBuilder check = cli.process(List.of());
+        check.command().set(check.command().size() - 1, program.getName());
+        check.command().addAll(List.of(arguments));
+        Process process = check.redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+        assertThat(cli.run("verify").ok()).contains("0 problems");
     }
 
     /** Takes the archive to write. Run it in an empty folder, with {@code -Djdk.net.hosts.file=hosts}. */
@@ -91,7 +115,7 @@ final class SavedCluster implements AutoCloseable {
         try (Store store = Store.connect(ADDRESSES);
                 cluster) {
             store.admin().init(3, 2, 64 << 10, Duration.ofSeconds(2));
-            fill(store, here, cluster.nodes.getLast());
+            fill(store, here, cluster.nodes[2]);
         }
         try (FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", true))) {
             for (String data : FOLDERS) {
@@ -154,8 +178,8 @@ final class SavedCluster implements AutoCloseable {
     /** As a power loss would, but for what the system has yet to write. */
     @Override
     public void close() {
-        nodes.forEach(Process::destroyForcibly);
-        nodes.forEach(node -> node.onExit().join());
+        Stream.of(nodes).forEach(Process::destroyForcibly);
+        Stream.of(nodes).forEach(node -> node.onExit().join());
     }
 
     private static List<Key> keys(String rowPrefix, int count, String column) {

@@ -62,14 +62,7 @@ class SavedClusterTest {
     void theNodesGoOnWhereTheyWereKilled(Path archive) throws Exception {
         extract(archive, SavedCluster.FOLDERS);
         try (SavedCluster cluster = new SavedCluster(folder)) {
-            // Only a process of its own can be given the nodes' name.
-            ProcessBuilder check = cluster.cli.process(List.of());
-            check.command().set(check.command().size() - 1, SavedClusterTest.class.getName());
-            check.command().add(archive.getFileName().toString());
-            Process process = check.redirectErrorStream(true).start();
-            String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-            assertThat(process.waitFor()).as(output).isZero();
-            assertThat(cluster.cli.run("verify").ok()).contains("0 problems");
+            cluster.check(SavedClusterTest.class, archive.getFileName().toString());
         }
     }
 

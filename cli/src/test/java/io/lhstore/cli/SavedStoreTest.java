@@ -88,6 +88,7 @@ class SavedStoreTest {
                 "5-6d6db948",
                 "5-9668958a",
                 "5-ee9e101f",
+                "5-843d4ead",
                 "5-zstd"
             })
     void aSavedBackupBringsItsObserversAndWhatWasPending(String format) throws IOException {
