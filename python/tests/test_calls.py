@@ -214,6 +214,24 @@ def test_large_commits_that_end_with_one_row_wait_at_different_keys():
     assert small.primary_first((), 1 << 20, "") == list(small.values)
 
 
+def test_a_trigger_is_never_the_primary_since_its_outcome_would_be_forgotten():
+    page = (b"long" * 50, b"")
+    alone, beside = Writes(), Writes()
+    beside.put(page, b"")
+    for writes in (alone, beside):
+        writes.trigger("rank", (b"a", b""))
+        writes.stamp_triggers(1 << 20)
+    assert beside.primary_first((), 1 << 20, "")[0] == page
+    assert alone.primary_first((), 1 << 20, "")[1:] == list(alone.values)
+
+
+def test_a_store_remembers_its_commits_timestamp_for_a_recovery(store, row):
+    with store.begin() as tx:
+        tx.put(row, "", b"")
+        commit = tx.commit()
+    assert store._store._cluster._highest_issued >= commit
+
+
 def test_a_slow_function_keeps_its_turns_on_many_hot_keys(store, row):
     rows = [f"{row}{i}" for i in range(20)]
     runs, done = [], []

@@ -497,12 +497,9 @@ class Attempt:
         while True:
             self._generation = self._cluster.generation
             try:
-                response = await self._ask(request, deadline)
+                return await self._ask(request, deadline)
             except RecoveredError:
                 self.beaten = False
-            else:
-                self._cluster.note_issued(self._generation, response.timestamp)
-                return response
 
     async def _page(self, page: dict[str, Any], resume: bytes, deadline: float | None = None) -> Message:
         deadline = deadline or self._cluster.deadline()

@@ -62,6 +62,10 @@ def is_observers(key: Key) -> bool:
     return key[0] == OBSERVERS_ROW and key[1][_TAG_AT] != ord("D")
 
 
+def is_trigger(key: Key) -> bool:
+    return key[0] == OBSERVERS_ROW and key[1][_TAG_AT] == ord("T")
+
+
 def stamped(unstamped: Key, start: int) -> Key:
     """With its transaction's start, so that no two triggers conflict."""
     return OBSERVERS_ROW, unstamped[1][:-8] + start.to_bytes(8)

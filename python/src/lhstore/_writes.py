@@ -7,7 +7,7 @@ from zlib import crc32
 
 from lhstore._encoding import VALUE_BYTES, Key, scoped, unscoped
 from lhstore._errors import LimitError
-from lhstore._notices import OBSERVERS_ROW, row_marks, stamped, trigger
+from lhstore._notices import OBSERVERS_ROW, is_trigger, row_marks, stamped, trigger
 
 #: A value or a commit that is so long waits for room before it is sent.
 LARGE_BYTES = 1 << 20
@@ -117,9 +117,13 @@ class Writes:
         return found
 
     def primary_first(self, turns: Collection[Key], start: int, client: str) -> list[Key]:
-        """Every lock names the primary, so where that would take too much room, a short key stands in."""
-        primary = min(turns or self.values, key=_length)
-        if (_length(primary) + _KEY_HEADER_BYTES) * len(self.values) > _PRIMARY_COPIES_BYTES:
+        """Every lock names the primary, so where that would take too much room, a short key stands in.
+
+        So it does for a trigger, at which no outcome is kept.
+        """
+        candidates = [key for key in self.values if not is_trigger(key)] if self.triggers else self.values
+        primary = min(turns or candidates, key=_length, default=None)
+        if primary is None or (_length(primary) + _KEY_HEADER_BYTES) * len(self.values) > _PRIMARY_COPIES_BYTES:
             primary = scoped(0, _STAND_IN_PREFIX + start.to_bytes(8)), crc32(client.encode()).to_bytes(4)
         others = [key for key in self.values if key != primary]
         if others and self._bytes + LOCK_BYTES * len(self.values) >= LARGE_BYTES:

@@ -189,7 +189,7 @@ class Cluster:
             if request.HasField("coordinate"):
                 request.client = self._tag
                 request.coordinate.timeout_millis = min(int(allowed * 1000) + 1, _LONGEST_MILLIS)
-            connection = self._way_for(request)
+            connection, asked_of = self._way_for(request), self.generation
             answer = connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)
             response = await (self._await_turns(answer, request, connection) if request.coordinate.read.turns else answer)
             if timeline:
@@ -198,6 +198,7 @@ class Cluster:
                 # No other copy can have arrived.
                 response.code = TOO_OLD
             if response is not None and response.code in _FINAL:
+                self._note_issued(asked_of or self.generation, request, response)
                 return response
             if doubt and (connection.may_have_sent if response is None else response.code == UNDECIDED):
                 doubt.raised = True
@@ -386,11 +387,16 @@ class Cluster:
             self._addresses.remove(address)
             self._addresses.append(address)
 
-    def note_issued(self, generation: int, timestamp: int) -> None:
-        if generation == self.generation:
-            self._lowest_issued = min(self._lowest_issued, timestamp)
-        else:
+    def _note_issued(self, generation: int, request: Message, response: Message) -> None:
+        """Every answer passes here, so that the store knows of each timestamp that its caller can come by."""
+        timestamp = response.timestamp
+        if not timestamp or response.code != OK or not request.HasField("coordinate"):
+            return
+        if generation != self.generation:
             self._highest_ended = max(self._highest_ended, timestamp)
+        elif not request.timestamp:
+            # Only a new start is surely of this generation. An outcome may be an earlier one's.
+            self._lowest_issued = min(self._lowest_issued, timestamp)
         self._highest_issued = max(self._highest_issued, timestamp)
 
     def may_be_given_up(self, timestamp: int) -> bool:

@@ -94,6 +94,14 @@ public enum KeyKind {
         return this != USER && this != STAND_IN;
     }
 
+    /**
+     * Whether a bucket remembers for long that a transaction with such a primary has committed. Observers and sweeps never
+     * ask, since they find out by running again. All replicas must agree on this, so a change needs a feature level.
+     */
+    public boolean keepsOutcome() {
+        return !isInternal() || this == ROW_MARK;
+    }
+
     /** Whether its commit notifies an observer of {@linkplain Notices#subject another key}. */
     public boolean notifies() {
         return this == TRIGGER || this == BACKFILL;

@@ -35,11 +35,6 @@ public final class KeptOutcomes {
         open = OutcomePage.decode(saved.getOpen());
     }
 
-    /** Observers and sweeps never ask, since they find out by running again. */
-    public static boolean lists(KeyKind primary) {
-        return !primary.isInternal() || primary == KeyKind.ROW_MARK;
-    }
-
     /** No commit of a transaction that started at this or later has been cleared with an undone restore. */
     public long wholeFrom() {
         return wholeFrom;
@@ -74,7 +69,7 @@ public final class KeptOutcomes {
     void committed(HeldLock lock, long commit) {
         long start = lock.start();
         committedBelow = Math.max(committedBelow, start + 1);
-        if (!lists(KeyKind.of(lock.key()))) {
+        if (!KeyKind.of(lock.key()).keepsOutcome()) {
             return;
         } else if (!lock.hasFootprint()) {
             // It is from below feature level 7. Some replicas would list nothing, and could mend the others' pages

@@ -1,6 +1,5 @@
 package io.lhstore.core.txn;
 
-import io.lhstore.core.bucket.KeptOutcomes;
 import io.lhstore.core.txn.view.Records;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Plants;
@@ -101,7 +100,7 @@ enum Verdict {
     /** Nodes have their locks to go by, and must not wait for other buckets. */
     private static Verdict ofListed(Request request, Trace trace, Records records) {
         long start = request.getTimestamp();
-        if (start < records.listedFrom() || !KeptOutcomes.lists(KeyKind.of(request.getKey()))) {
+        if (start < records.listedFrom() || !KeyKind.of(request.getKey()).keepsOutcome()) {
             return FORGOTTEN;
         } else if (trace == Trace.NONE) {
             return READ_LIST;

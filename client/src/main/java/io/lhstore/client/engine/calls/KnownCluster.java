@@ -3,6 +3,8 @@ package io.lhstore.client.engine.calls;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Lineage;
+import io.lhstore.protocol.wire.RequestOrBuilder;
+import io.lhstore.protocol.wire.Response;
 import java.util.List;
 
 /**
@@ -89,6 +91,24 @@ public final class KnownCluster {
     /** Whether a recovery has ended that generation. */
     public boolean isEarlier(long generation) {
         return !Lineages.after(lineage, generation).isEmpty();
+    }
+
+    /** Every answer passes here, so that the store knows of each timestamp that its caller can come by. */
+    void learn(long generation, RequestOrBuilder request, Response answer) {
+        long told = answer.getTimestamp();
+        if (answer.getCode() != Response.Code.OK || told == 0) {
+            return;
+        }
+        switch (request.getOperationCase()) {
+            case TIMESTAMPS ->
+                noteIssued(generation, told, told + request.getTimestamps().getCount() - 1);
+            // Only a new start is surely of this generation. An outcome may be an earlier one's.
+            case COORDINATE, COMMIT, CHECK, TURN -> {
+                boolean isStart = request.getCoordinate().hasRead() && request.getTimestamp() == 0;
+                noteIssued(generation, isStart ? told : Long.MAX_VALUE, told);
+            }
+            default -> {}
+        }
     }
 
     public synchronized void noteIssued(long generation, long first, long last) {

@@ -131,6 +131,7 @@ public final class RemoteCalls extends Calls {
 
     private void answer(Call call, Peer peer, int node, Response response) {
         router.learn(call, node, response);
+        router.cluster.learn(generation, call.request, response);
         boolean latest = call.peer == peer;
         if (latest && call.retries == 0 && peer.line.waitingBytes == call.bytes) {
             // Nothing else is on its way there, and no sweep may come to find that out.

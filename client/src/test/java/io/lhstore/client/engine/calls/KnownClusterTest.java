@@ -2,18 +2,22 @@ package io.lhstore.client.engine.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.TextFormat;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Script;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KnownClusterTest {
     private final Script script = new Script();
@@ -34,6 +38,24 @@ class KnownClusterTest {
         known.noteIssued(1, 510, 519);
         assertThat(known.mayBeGivenUp(519)).isTrue();
         assertThat(known.mayBeGivenUp(520)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinate { read {} }", "coordinate { commit {} }", "commit {}", "check {}", "turn {}"})
+    void norDoesOneThatAnotherThanTheOracleHasTold(String operation) throws TextFormat.ParseException {
+        Request request = TextFormat.parse(operation, Request.class).toBuilder()
+                .setKey(Script.key("a"))
+                .build();
+        var unused = script.engine.call(null, request, 1000);
+        script.answer(script.sent().get(0), Response.newBuilder().setTimestamp(900));
+
+        script.known.accepts(Frame.newBuilder()
+                .setCluster(8)
+                .setLineage(Lineages.extend(Lineages.founding(script.cluster), 8, List.of(), 3))
+                .build());
+        script.known.noteIssued(8, 300, 300);
+        assertThat(script.known.mayBeGivenUp(900)).isTrue();
+        assertThat(script.known.mayBeGivenUp(901)).isFalse();
     }
 
     @Test
