@@ -147,11 +147,27 @@ class GatewayTest {
         store.admin().tables().drop("twice");
         store.admin().tables().create("twice");
 
-        gateway.commit(snapshot, writes).fails(410, "created after");
+        gateway.commit(snapshot, writes).fails(410, "created again");
         gateway.get("rows/a/?table=twice").fails(404, "no value");
-        gateway.get("rows/a/?table=twice&snapshot=" + snapshot).fails(410, "created after");
-        gateway.get("scan?table=twice&page=" + page.get("next").asText()).fails(410, "created after");
+        gateway.get("rows/a/?table=twice&snapshot=" + snapshot).fails(410, "created again");
+        gateway.get("scan?table=twice&page=" + page.get("next").asText()).fails(410, "created again");
         gateway.commit(gateway.snapshot(), writes).ok();
+    }
+
+    @Test
+    void aTableThatIsMadeAgainAsAnOrderedOneHasRangesAtOnce() throws Exception {
+        store.admin().tables().create("resorted");
+        gateway.send("PUT", "rows/old/?table=resorted", new byte[0]).ok();
+        gateway.get("scan?table=resorted&fromRow=a").fails(400, "ordered");
+        store.admin().tables().drop("resorted");
+        Key key = store.admin().tables().createOrdered("resorted").key("b");
+        store.transact(tx -> {
+            tx.put(key, new byte[0]);
+            return true;
+        });
+
+        assertThat(gateway.get("scan?table=resorted&fromRow=a").ok().findValuesAsText("row"))
+                .containsExactly("b");
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.lhstore.cli.gateway;
 
-import io.lhstore.cli.gateway.Calls.Named;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.server.http.Exchange;
@@ -38,7 +38,7 @@ final class Callers implements AutoCloseable {
 
     /** The requests that come while it connects share that attempt, and its failure. */
     private final class Caller {
-        final Map<String, Named> tables = new ConcurrentHashMap<>();
+        final Map<String, Table> tables = new ConcurrentHashMap<>();
         final Optional<X509Certificate> certificate;
         final CompletableFuture<Store> store;
         int requests;
@@ -78,19 +78,19 @@ final class Callers implements AutoCloseable {
         }
     }
 
-    /** A name may have passed to a new table. A refused call has done nothing, so it is then made again. */
-    private static <T> T serve(Store store, Map<String, Named> known, Room.Share room, Function<Calls, T> call) {
-        Map<String, Named> used = new HashMap<>();
-        Function<String, Named> tables = name -> used.computeIfAbsent(name, _ -> {
-            Named kept = known.get(name);
-            Named table = kept == null ? Named.find(store, name) : kept;
+    /** A name may have passed to a new table, perhaps of another kind. A refused call has done nothing, so it is then made again. */
+    private static <T> T serve(Store store, Map<String, Table> known, Room.Share room, Function<Calls, T> call) {
+        Map<String, Table> used = new HashMap<>();
+        Function<String, Table> tables = name -> used.computeIfAbsent(name, _ -> {
+            Table kept = known.get(name);
+            Table table = kept == null ? store.table(name) : kept;
             known.put(name, table);
             return table;
         });
         try {
             return call.apply(new Calls(store, tables, room));
-        } catch (RefusedException refused) {
-            Map<String, Named> earlier = new HashMap<>(used);
+        } catch (RefusedException | IllegalArgumentException refused) {
+            Map<String, Table> earlier = new HashMap<>(used);
             known.keySet().removeAll(used.keySet());
             used.clear();
             if (earlier.keySet().stream().allMatch(name -> tables.apply(name).equals(earlier.get(name)))) {

@@ -7,7 +7,6 @@ import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.Snapshot;
-import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import io.lhstore.protocol.Limits;
@@ -26,36 +25,21 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The calls on keys, for one request. */
-record Calls(Store store, Function<String, Named> tables, Room.Share room) {
+record Calls(Store store, Function<String, Table> tables, Room.Share room) {
     /** Values' sizes are not known beforehand. So a read begins with few keys, and takes more at once if those were small. */
     private static final int FIRST_KEYS = 4;
 
     private static final int MOST_KEYS_AT_ONCE = 32;
     private static final int BYTES_AT_ONCE = 4 << 20;
 
-    /** What a name means from that timestamp on. */
-    record Named(Table table, long created) {
-        static Named find(Store store, String name) {
-            Table table = store.table(name);
-            return new Named(table, store.admin().tables().createdAt(table));
-        }
-    }
-
-    /** A caller knows only the name, which at an earlier snapshot may have been another table's. */
-    Table table(@Nullable String name, @Nullable String snapshot) {
-        if (name == null) {
-            return Table.DEFAULT;
-        }
-        Named named = tables.apply(name);
-        if (snapshot != null && Cursor.parse(snapshot).timestamp() <= named.created()) {
-            throw new SnapshotTooOldException("the snapshot is too old: the table " + name + " was created after it");
-        }
-        return named.table();
+    /** The one that has the name now. Nodes refuse it at a snapshot in which the name meant another. */
+    Table table(@Nullable String name) {
+        return name == null ? Table.DEFAULT : tables.apply(name);
     }
 
     /** The client would let a deletion of a reserved key pass, such as that of a commit's receipt. */
-    Key key(@Nullable String table, byte[] row, byte[] column, @Nullable String snapshot) {
-        Key key = table(table, snapshot).key(row, column);
+    Key key(@Nullable String table, byte[] row, byte[] column) {
+        Key key = table(table).key(row, column);
         ReservedRows.refuse(key.encoded());
         return key;
     }
@@ -96,7 +80,7 @@ record Calls(Store store, Function<String, Named> tables, Room.Share room) {
     Bodies.Found read(Bodies.Read read) {
         List<Cell> asked = orNone(read.keys());
         LimitExceededException.check("a read", asked.size(), Limits.TRANSACTION_KEYS, "keys");
-        List<Key> keys = asked.stream().map(cell -> key(cell, read.snapshot())).toList();
+        List<Key> keys = asked.stream().map(this::key).toList();
         List<Cell> entries = new ArrayList<>();
         long bytes = 0;
         try (Snapshot snapshot = open(read.snapshot())) {
@@ -124,15 +108,13 @@ record Calls(Store store, Function<String, Named> tables, Room.Share room) {
             throw new IllegalArgumentException("a commit needs writes, and the snapshot that /v1/read has given");
         }
         Map<Key, Optional<byte[]>> writes = new HashMap<>();
-        commit.writes().forEach(cell -> writes.put(key(cell, commit.snapshot()), cell.written()));
+        commit.writes().forEach(cell -> writes.put(key(cell), cell.written()));
         List<RowSpan> reads = new ArrayList<>();
-        orNone(commit.reads())
-                .forEach(cell ->
-                        reads.add(new RowSpan(key(cell, commit.snapshot()).encoded(), null)));
+        orNone(commit.reads()).forEach(cell -> reads.add(new RowSpan(key(cell).encoded(), null)));
         for (Cell listed : orNone(commit.listings())) {
-            Key first = key(listed, commit.snapshot());
+            Key first = key(listed);
             Columns.startingWith(first.column())
-                    .in(table(listed.table(), commit.snapshot()), first.row())
+                    .in(table(listed.table()), first.row())
                     .ifPresent(span -> reads.add(span.within(span.from())));
         }
         OptionalLong timestamp = store.commitOnce(Cursor.parse(commit.snapshot()), writes, reads);
@@ -148,8 +130,8 @@ record Calls(Store store, Function<String, Named> tables, Room.Share room) {
         return new Bodies.Outcome(true, Long.toString(timestamp));
     }
 
-    private Key key(Cell cell, @Nullable String snapshot) {
-        return key(cell.table(), cell.rowBytes(), cell.columnBytes(), snapshot);
+    private Key key(Cell cell) {
+        return key(cell.table(), cell.rowBytes(), cell.columnBytes());
     }
 
     private static List<Cell> orNone(@Nullable List<Cell> cells) {

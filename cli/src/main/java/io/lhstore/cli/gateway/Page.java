@@ -7,6 +7,7 @@ import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Table;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.RowOrder;
@@ -65,20 +66,33 @@ final class Page {
         at = parts[0];
     }
 
+    /** A token names its table, unless it is only a position. Nodes would not see that, since it is refused before. */
+    private Table table() {
+        Table named = calls.table(table);
+        long earlier = Keys.isValid(place) ? Keys.table(place) : named.id();
+        if (earlier == named.id()) {
+            return named;
+        } else if (earlier == Table.DEFAULT.id()
+                || calls.store().admin().tables().list().stream().anyMatch(other -> other.id() == earlier)) {
+            throw new IllegalArgumentException("the page is of another table");
+        }
+        throw new SnapshotTooOldException(
+                "the page is too old: the table " + named + " has been dropped and created again since");
+    }
+
     Bodies.Found list(byte[] row, byte[] prefix) {
         Columns columns = Columns.startingWith(prefix).limit(limit + 1L);
-        if (!place.isEmpty()
-                && !place.startsWith(calls.table(table, at).key(row).encoded())) {
+        if (!place.isEmpty() && !place.startsWith(table().key(row).encoded())) {
             throw new IllegalArgumentException("the page is of another row");
         }
         try (Snapshot snapshot = calls.open(at)) {
             Columns rest = place.isEmpty() ? columns : columns.after(Keys.column(place));
-            return found(snapshot, takeAll(snapshot.list(calls.table(table, at), row, rest)));
+            return found(snapshot, takeAll(snapshot.list(table(), row, rest)));
         }
     }
 
     Bodies.Found scan(Function<Table, Scan> rowsIn, byte[] columnPrefix) {
-        Scan rows = rowsIn.apply(calls.table(table, at));
+        Scan rows = rowsIn.apply(table());
         if (!place.isEmpty()) {
             rows = Keys.isValid(place) ? rows.after(Key.decode(place)) : rows.positions(Keys.position(place), -1);
         }
@@ -105,7 +119,7 @@ final class Page {
             if (place.startsWith(row)) {
                 rest = rest.after(Keys.column(place));
             }
-            if (takeAll(before) && takeAll(snapshot.list(calls.table(table, at), far.row(), rest))) {
+            if (takeAll(before) && takeAll(snapshot.list(table(), far.row(), rest))) {
                 place = place.startsWith(row) ? RowOrder.higher(place, far.encoded()) : far.encoded();
             }
             return found(snapshot, false);

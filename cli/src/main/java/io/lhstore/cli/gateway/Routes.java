@@ -112,7 +112,7 @@ final class Routes implements HttpService.Api {
     private Answer key(Exchange request, byte[] row, byte[] column) {
         boolean reads = request.method().equals("GET") || request.method().equals("HEAD");
         Map<String, String> query = reads ? query(request, "table", "snapshot") : query(request, "table");
-        Function<Calls, Key> key = calls -> calls.key(query.get("table"), row, column, query.get("snapshot"));
+        Function<Calls, Key> key = calls -> calls.key(query.get("table"), row, column);
         return switch (request.method()) {
             case "GET", "HEAD" ->
                 callers.serve(request, calls -> calls.get(key.apply(calls), query.get("snapshot")))
