@@ -3,6 +3,7 @@ package io.lhstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.awaitility.Awaitility.await;
 
 import io.lhstore.backup.archive.Archive;
@@ -163,6 +164,20 @@ class ReplacedTablesTest {
                 .map(rule ->
                         rule.task().getName() + " of " + rule.task().getTable().getId())
                 .containsExactly("forget-visits of " + old.id());
+    }
+
+    @Test
+    void aCommandThatCoversOneTableNamesTheOthers() {
+        tables.create("orders");
+        Cli cli = new Cli(folder, cluster.addresses());
+
+        assertThat(cli.run("changes", "--from=0").err().lines())
+                .anyMatch(line -> line.matches(".*only the default table.*orders.*"))
+                .last(STRING)
+                .contains("complete up to");
+        assertThat(cli.run("count").err()).contains("orders");
+        assertThat(cli.run("scan").err()).contains("orders");
+        assertThat(cli.run("scan", "--table=default").err()).isEmpty();
     }
 
     private static void expire(String rule, Table table) {

@@ -34,7 +34,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +104,7 @@ public final class BulkCommands {
                     Scan scan = rows.narrow(which.scan(which.table.in(store)));
                     Progress progress = new Progress(System.err, "exported");
                     write(out -> JsonLines.export(snapshot, scan, out, progress), progress, snapshot.timestamp());
-                    nameOthers(store.admin().tables().names());
+                    which.table.nameOthers(store);
                 }
             }
             which.reportGaps();
@@ -123,19 +122,12 @@ public final class BulkCommands {
                 tally.state().getWarningsList().forEach(warning -> System.err.println("warning: " + warning));
                 Progress progress = new Progress(System.err, "exported");
                 write(out -> JsonLines.export(point.chain(), scan, out, progress), progress, contents.timestamp());
-                nameOthers(contents.tableEntries().stream()
+                which.table.nameOthers(() -> contents.tableEntries().stream()
                         .filter(Catalog::exists)
                         .map(TableEntry::getName)
                         .toList());
             } finally {
                 point.release();
-            }
-        }
-
-        /** Nobody should take an export for all of the data. */
-        private void nameOthers(List<String> tables) {
-            if (!which.table.isGiven() && !tables.isEmpty()) {
-                System.err.println("that was the default table. Give --table for " + String.join(", ", tables));
             }
         }
 

@@ -122,6 +122,8 @@ public final class ChangesCommand implements Callable<Integer> {
                 JsonLinesWriter out = new JsonLinesWriter(new Stdout())) {
             Table table = which.table.in(store);
             Scan scan = which.scan(table);
+            // First, since scripts take the cursor from the last line.
+            which.table.nameOthers(store);
             AppendedFile.endUnreadableLine();
             if (feed != null) {
                 read(which.of(store.feed(feed), table), out);

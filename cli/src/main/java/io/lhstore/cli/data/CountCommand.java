@@ -37,6 +37,7 @@ public final class CountCommand implements Callable<Integer> {
                 Snapshot snapshot = source.open(store)) {
             Count count = snapshot.count(rows.narrow(which.scan(which.table.in(store))));
             System.out.println(countsRows ? count.rows() : count.keys());
+            which.table.nameOthers(store);
         }
         which.reportGaps();
         return Exit.DONE;

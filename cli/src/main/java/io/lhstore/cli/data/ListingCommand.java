@@ -140,6 +140,7 @@ public abstract class ListingCommand implements Callable<Integer> {
         @Override
         Stream<Entry> entries(Store store, Snapshot snapshot) {
             var scan = rows.narrow(which.scan(which.table.in(store)));
+            which.table.nameOthers(store);
             return snapshot.scan(keysOnly ? scan.keysOnly() : scan);
         }
 

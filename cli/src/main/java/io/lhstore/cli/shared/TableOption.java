@@ -9,8 +9,10 @@ import io.lhstore.client.Table;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.protocol.table.Catalog;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,6 +43,18 @@ public final class TableOption {
                 .map(table -> new Table(table.getName(), table.getId()))
                 .findAny()
                 .orElseThrow(() -> new BadInputException("the backup has no table named " + name));
+    }
+
+    /** Nobody should take what a command gives of the default table for all of the data. */
+    public void nameOthers(Supplier<List<String>> tables) {
+        List<String> others = isGiven() ? List.of() : tables.get();
+        if (!others.isEmpty()) {
+            System.err.println("this covers only the default table. Give --table for " + String.join(", ", others));
+        }
+    }
+
+    public void nameOthers(Store store) {
+        nameOthers(store.admin().tables()::names);
     }
 
     /** A key's row for a list of several tables' keys. */
