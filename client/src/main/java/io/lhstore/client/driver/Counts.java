@@ -42,7 +42,7 @@ final class Counts {
         }
         return scan.isInOrder()
                 ? session.awaitInTime(engine -> CompletableFuture.completedFuture(
-                        CountRound.inOrder(engine.layout(), positions, scan.fromInOrder())))
+                        CountRound.inOrder(engine.layout(), scan.filter(), positions, scan.fromInOrder())))
                 : CountRound.byHash(scan.from(), positions.last());
     }
 

@@ -245,7 +245,7 @@ public final class Recorded {
                 Request.Scan.newBuilder().setFilter(filter).setLimit(pageSize).build(),
                 inOrder,
                 inOrder
-                        ? CountRound.inOrder(client.engine.layout(), Range.ALL, ByteString.EMPTY)
+                        ? CountRound.inOrder(client.engine.layout(), filter, Range.ALL, ByteString.EMPTY)
                         : CountRound.byHash(Keys.startOf(0), Range.ALL.last()));
     }
 

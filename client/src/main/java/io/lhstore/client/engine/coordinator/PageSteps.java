@@ -67,7 +67,7 @@ record PageSteps(Engine engine, Coordinate.Page page, ByteString client, long ti
         List<ScanPart> parts = page.getRestList();
         if (parts.isEmpty()) {
             parts = page.getOrdered()
-                    ? CountRound.inOrder(engine.layout(), within(), page.getResume())
+                    ? CountRound.inOrder(engine.layout(), scan.getFilter(), within(), page.getResume())
                     : CountRound.byHash(start(), within().last());
         }
         return CountRound.take(this::send, scan, page.getOrdered(), parts)

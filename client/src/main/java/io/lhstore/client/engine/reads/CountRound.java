@@ -3,6 +3,7 @@ package io.lhstore.client.engine.reads;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowOrder;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Counted;
@@ -31,9 +32,18 @@ public final class CountRound {
         this.scan = scan;
     }
 
-    /** The parts of the first round, for an ordered table. The key may be empty. */
-    public static List<ScanPart> inOrder(Layout table, Range within, ByteString from) {
-        return ScanParts.byLeader(table, within, from);
+    /**
+     * The parts of the first round, for an ordered table. The key may be empty. None begins outside the filter's rows, since
+     * a part may go back to a client that is shown no other keys.
+     */
+    public static List<ScanPart> inOrder(Layout table, ScanFilter filter, Range within, ByteString from) {
+        ByteString end = RowOrder.end(filter);
+        if (from.isEmpty() || Keys.ORDER.compare(Keys.rowName(from), RowOrder.lowest(filter)) < 0) {
+            return ScanParts.byLeader(table, within, ByteString.EMPTY);
+        }
+        return end != null && Keys.ORDER.compare(Keys.rowName(from), end) >= 0
+                ? List.of()
+                : ScanParts.byLeader(table, within, from);
     }
 
     /** The same in hash order, from a key or a position on. */
