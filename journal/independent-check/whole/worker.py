@@ -151,17 +151,11 @@ def observe() -> None:
 
 def standby() -> None:
     """Its snapshots are the source's, and none is older than the one before."""
-    before = vars(KEPT).get("timestamp", 0)
     with stores[0][1].snapshot() as view:
-        try:
-            get(view, "standby", [key for _ in range(8) for key in some_keys()])
-        except lhstore.RefusedError as error:
-            if before or "no table named" not in str(error):
-                raise
-            return  # During its first copy it serves no key, and may not have the tables yet.
-        if view.timestamp() < before:
+        if view.timestamp() < vars(KEPT).get("timestamp", 0):
             log("X", "a standby went back", view.timestamp())
         KEPT.timestamp = view.timestamp()
+        get(view, "standby", [key for _ in range(8) for key in some_keys()])
         in_order(view, "standby")
 
 

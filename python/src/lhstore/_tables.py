@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from lhstore._errors import RefusedError
+from lhstore._errors import RefusedError, UnavailableError
 from lhstore._schema import Message, Request
 
 _ORDERED_KIND = 2
@@ -29,6 +29,13 @@ In: TypeAlias = Table | str | None
 DEFAULT = Table("default", 0)
 
 
+def _is_first_copy(job: Message) -> bool:
+    """Until that has ended, a standby does not know its source's tables."""
+    plan = job.restore
+    is_copying = job.state == job.RUNNING and plan.phase != plan.UNDOING
+    return bool(is_copying and plan.HasField("standby") and not plan.standby.whole.timestamp)
+
+
 class Tables:
     """What one store has taken each name for."""
 
@@ -50,6 +57,8 @@ class Tables:
 
     async def existing(self, confirmed: bool = True) -> dict[str, Table]:
         header = await self._ask(Request(fetch_table={"since": 2**63 - 1, "page": 0, "confirmed": confirmed}))
+        if confirmed and any(_is_first_copy(job) for job in header.table.jobs):
+            raise UnavailableError("this standby has not finished its first copy: see `lhstore standby status`")
         return {entry.name: Table(entry.name, entry.id) for entry in header.table.tables.entries if not entry.dropped}
 
     def is_unopened(self, table: In) -> bool:

@@ -4,9 +4,11 @@ import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.TableEntry;
 import io.lhstore.protocol.wire.TableOrder;
@@ -64,17 +66,6 @@ public final class Tables {
                 : catalog(false).named(checked(name)).map(Tables::of).orElseGet(() -> found(catalog(true), name));
     }
 
-    /** A timestamp from just before the table was created. Up to it, its name may have meant another. 0 for the default one. */
-    public long createdAt(Table table) {
-        return table.id() == TableIds.DEFAULT
-                ? 0
-                : catalog(false)
-                        .withId(table.id())
-                        .or(() -> catalog(true).withId(table.id()))
-                        .orElseThrow(() -> new RefusedException(Catalog.lack(table.name())))
-                        .getCreated();
-    }
-
     /** For people: those of {@link #list}, as any node knows them, so it needs no control group. */
     public List<String> names() {
         return catalog(false).existing().stream().map(TableEntry::getName).toList();
@@ -96,7 +87,11 @@ public final class Tables {
     }
 
     private Catalog catalog(boolean confirmed) {
-        return new Catalog(cluster.header(confirmed).getTables());
+        var header = cluster.header(confirmed);
+        if (confirmed && StandbyPlans.isInFirstCopy(header.getJobsList())) {
+            throw new UnavailableException(StandbyPlans.FIRST_COPY);
+        }
+        return new Catalog(header.getTables());
     }
 
     private static Table found(Catalog catalog, String name) {

@@ -174,6 +174,7 @@ final class Oracle {
                     .setOldestOpen(oldestOpen)
                     .setPreview(preview);
             call = new Call(Request.newBuilder().setTimestamps(wanted), deadline, this);
+            call.opensSnapshots = true;
         }
 
         @Override

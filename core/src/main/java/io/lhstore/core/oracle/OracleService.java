@@ -248,6 +248,9 @@ public final class OracleService implements Service {
                 .setMillis(context.clock.strictTimeOfDay())
                 .setDisputed(context.clock.dispute() > 0)
                 .setShown(oracle.shown());
+        if (oracle.shown() == 0 && StandbyPlans.isInFirstCopy(context.layout.jobs())) {
+            answer.setFirstCopy(true).setDetail(StandbyPlans.FIRST_COPY);
+        }
         tenure.confirm(() -> call.reply(answer.setFence(context.layout.fence())));
     }
 

@@ -126,7 +126,7 @@ final class ShortCoordinator implements Coordinator {
         for (Order order : batch) {
             if (answer.getCode() == Response.Code.PREVIEW) {
                 order.previewed(next++);
-            } else if (answer.getCode() == Response.Code.OK && answer.getShown() == 0) {
+            } else if (answer.getCode() == Response.Code.OK && answer.getShown() == 0 && !answer.getFirstCopy()) {
                 order.issued(next++);
             } else {
                 order.giveUp();

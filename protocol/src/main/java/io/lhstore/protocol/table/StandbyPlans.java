@@ -25,6 +25,9 @@ public final class StandbyPlans {
     /** How its trouble or `stopped` begins if the standby's own recovery may have cost it a part of its last snapshot. */
     public static final String RECOVERED = "it was recovered";
 
+    public static final String FIRST_COPY =
+            "this standby has not finished its first copy: see `lhstore standby status`";
+
     /** Asks the source for its confirmed table, without members and placements. */
     public static final Request HEADER = Request.newBuilder()
             .setFetchTable(Request.FetchTable.newBuilder()
@@ -49,6 +52,12 @@ public final class StandbyPlans {
                         && !job.getRestore().getStandby().getPromoting()
                 ? whole(job)
                 : 0;
+    }
+
+    /** Whether it is a standby that has no snapshot of its source yet, and none of its tables. */
+    public static boolean isInFirstCopy(List<ClusterJob> jobs) {
+        ClusterJob job = running(jobs);
+        return job != null && whole(job) == 0 && job.getRestore().getPhase() != RestorePlan.Phase.UNDOING;
     }
 
     /** Null unless readers get one of its snapshots. */
