@@ -792,7 +792,7 @@ By a model that had written none of these. It read the changes, and did not run 
 | `Disaster.strike` | **It strikes less,** rightly: not if the only node left has a flipped bit in its log, and so may lose its disk too. No check changed. How many strikes that costs was not counted. |
 | `Rescuer.showDoubts` | **It excuses one refusal,** and only with a retention time under a second. The second snapshot is judged as before, and `OpenSnapshotsTest` keeps the bug as an expected failure. |
 | `RestartedPairTest`, `TwinFaultsTest`, `PermitsTest` | Stricter: each keeps its old case, and gains one. |
-| The independent check's `standby()` | **It asks for less,** and only until a thread's first read succeeds. The manual says that a standby serves no keys during its first copy. From then on a refusal or an older snapshot counts as before. |
+| The independent check's `standby()` | **It asks for less,** and only until a thread's first read succeeds. The manual says that a standby serves no keys during its first copy. From then on a refusal or an older snapshot counts as before. It has been strict again since [the bug was fixed](bugs/copying-standby-denies-a-table.md). |
 | The independent check's `wipe_two` | **It asks for less:** one `node trust --all`, where `status` asks for it. It kills two nodes together and empties one, for which the promises say "waits for an operator". The word comes only once the other's real disk is back, and the record is judged as before. |
 | `MovingInTest`, `LateSweepOrderTest`: three expected failures that now pass | Stricter: they demand a refusal, where either a refusal or a whole deletion would have done. The table must still end empty, and a repeated deletion must work after 1 s, not 61. One other case follows a changed message. |
 | `OvertakenSweepTest` | As strict. The case that had failed is unchanged, and passes. |
