@@ -32,3 +32,8 @@ An import reads the heads once for each batch that has such columns, and lists e
 
 A fold wrote its sum into the empty column. An older dump that lacked that column brought the additions back beside their sum, and a live import took the column for changed, and left the dump's sum out.
 A fold now writes into the row's first column, so it never adds one. An import can't remove later additions, as it can versions: the lines of `changes` are additions too, and look the same as a whole row.
+
+## Open: writes beside a running rewind
+
+A rewind spares each column that was written after it began, and puts the others back. So a `Versions.delete` in that time leaves versions that the rewind brings back, and a fold's sum stays beside the additions that come back.
+`ImportedRecipesTest` shows both, as known issues. No fix was built. Readers could ignore such columns only in a layout that clients of 0.7.0 misread, and a rewind can't tell a counter's row from any other.

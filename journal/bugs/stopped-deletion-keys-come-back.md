@@ -13,7 +13,7 @@
 That still brought back a bucket that was half done, and whole ones above the position. But their leaders knew. So while a deletion stops, each node reports what it has done, to the key, and the table keeps that (`SweptSpans`).
 
 Keys still came back if no report of them arrived during the stop, as when their leader was lost or had handed over. From feature level 7 all the others that were due to it are [in doubt](../what-a-lost-bucket-gets-back.md#keys-in-doubt), and refused.
-The table keeps 256 spans, and 128 bytes of each one's end. All starts at 0 again if the sweep starts over. The last pass of a dropped rule is not repeated. Those keys are in doubt too.
+The table keeps 256 spans, each [to the row](stopped-deletion-keeps-names.md). All starts at 0 again if the sweep starts over. The last pass of a dropped rule is not repeated. Those keys are in doubt too.
 
 **Test.** `RevivedKeysFaultsTest.aStoppedDeletionKeepsTheBucketsThatItHadFinishedAndNoOthers` and the next two, `SweptSpansTest`, and two in `DeletionsTest`. The plants are `recovery-forgets-stopped-deletion`, `recovery-completes-stopped-deletion`, `stop-forgets-swept-spans` and `stop-takes-counted-for-swept`.
 For the doubt, `DoubtfulSweepsFaultsTest` and `RevivedKeysTest`, with `revived-keys-are-shown`, `revived-by-old-table` and `revived-by-stop-during-refill`.

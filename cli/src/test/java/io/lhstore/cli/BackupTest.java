@@ -248,6 +248,8 @@ class BackupTest {
             long before = store.timestamp();
             String at = cli.run("hold", "create", "nightly", "--for", "1h").ok().strip();
             cli.run("hold", "create", "nightly", "--for", "1h").fails(2, "already");
+            cli.run("hold", "create", "nightly", "--at", at, "--for", "1h", "--deletions-only")
+                    .fails(2, "keeps old values");
             cli.run("hold", "create", "two words", "--for", "1h").fails(2, "without spaces");
             cli.run("put", "key", "new").ok();
             cluster.kill(1);

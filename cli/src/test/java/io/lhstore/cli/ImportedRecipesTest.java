@@ -12,9 +12,12 @@ import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.recipes.Counter;
 import io.lhstore.client.recipes.Versions;
 import io.lhstore.client.testing.Crashes;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Keys;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -160,9 +163,40 @@ class ImportedRecipesTest {
                 store.admin().holds().create("rewound", Duration.ofHours(1)).timestamp();
         write(tx -> tx.deleteRow(table, "page"));
 
-        rewindAround(table, "page", before, () -> put(key, "live"));
+        rewindAround(table, before, () -> put(key, "live"));
 
         assertThat(versions(key)).containsExactly("live", "c", "b");
+    }
+
+    @KnownIssue("the deleted key's versions")
+    void aRewindDoesNotUndoADeletionThatItSpares() {
+        Table table = table("deleted");
+        Key key = page(table, "page");
+        put(key, "a", "b", "c");
+        long before =
+                store.admin().holds().create("deleted", Duration.ofHours(1)).timestamp();
+        put(key, "d");
+
+        rewindAround(table, before, () -> write(tx -> BODIES.delete(tx, key)));
+
+        assertThat(versions(key)).as("the deleted key's versions").isEmpty();
+    }
+
+    @KnownIssue("the sum")
+    void aRewindDoesNotBringBackAdditionsBesideTheirSum() {
+        Table table = table("folded");
+        Counter counter = new Counter(store, table, "count");
+        List.of(1, 2).forEach(counter::add);
+        long before =
+                store.admin().holds().create("folded", Duration.ofHours(1)).timestamp();
+        counter.fold();
+
+        rewindAround(table, before, () -> {
+            counter.add(4);
+            counter.fold();
+        });
+
+        assertThat(counter.get()).as("the sum").isEqualTo(7);
     }
 
     @Test
@@ -195,11 +229,14 @@ class ImportedRecipesTest {
         assertThat(counter.get()).isEqualTo(303);
     }
 
-    /** The writes come after the rewind's start, and before it changes the row. */
-    private static void rewindAround(Table table, String row, long to, Runnable writes) {
+    /** The writes come after the rewind's start, while it waits at a lock on its first key. */
+    private static void rewindAround(Table table, long to, Runnable writes) {
         AtomicLong id = new AtomicLong();
         try (Transaction obstacle = store.begin()) {
-            obstacle.delete(table.key(row, "obstacle"));
+            obstacle.delete(IntStream.range(0, 10_000)
+                    .mapToObj(row -> table.key("obstacle" + row))
+                    .min(Comparator.comparing(Key::encoded, Keys.ORDER))
+                    .orElseThrow());
             Crashes.stallAtLocks(obstacle, () -> {
                 id.set(store.admin()
                         .sweeps()

@@ -4,6 +4,7 @@ import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.SnapshotOptions;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
@@ -67,6 +68,13 @@ public final class HoldCommands {
             try (Store store = source.connect();
                     Snapshot snapshot = source.open(store)) {
                 Holds holds = store.admin().holds();
+                if (deletionsOnly
+                        && holds.list().stream()
+                                .anyMatch(held -> held.name().equals(term.name) && !held.deletionsOnly())) {
+                    throw new RefusedException(
+                            "there is a hold named " + term.name
+                                    + " already, which keeps old values: choose another name, and release that one if you need it no more");
+                }
                 Holds.Hold hold = deletionsOnly
                         ? holds.keepDeletions(term.name, snapshot.timestamp(), term.time)
                         : holds.create(term.name, snapshot, term.time);

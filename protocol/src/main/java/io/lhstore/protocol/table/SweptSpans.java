@@ -14,15 +14,14 @@ import org.jspecify.annotations.NullMarked;
 @NullMarked
 public final class SweptSpans {
     private static final int MOST = 256;
-    private static final int END_BYTES = 128;
 
     private SweptSpans() {}
 
-    /** A long end is cut, which lowers it. */
+    /** The end is cut to its position, which lowers it, since the table outlasts the erasure of a deleted key's name. */
     public static SweptSpan of(long first, ByteString end) {
         return SweptSpan.newBuilder()
                 .setFirst(first)
-                .setEnd(end.substring(0, Math.min(end.size(), END_BYTES)))
+                .setEnd(end.substring(0, Math.min(end.size(), Keys.POSITION_BYTES)))
                 .build();
     }
 

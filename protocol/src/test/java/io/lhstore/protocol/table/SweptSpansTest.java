@@ -22,11 +22,19 @@ class SweptSpansTest {
     }
 
     @Test
-    void aSpanHasNeitherItsEndNorWhatALongEndIsCutShortOf() {
+    void aSpanEndsBeforeTheRowOfItsEndAndSoHasNoName() {
+        ByteString end = Keys.encode(Keys.utf8("somebody@example.org"), Keys.utf8("m"));
+        long position = Keys.position(end);
+        assertThat(SweptSpans.of(position - 1, end)).isEqualTo(span(position - 1, position));
+    }
+
+    @Test
+    void aStoredSpanThatEndsWithinARowHasTheColumnsBeforeItsEnd() {
         ByteString row = Keys.encode(new byte[] {1}, new byte[0]);
-        ByteString end = row.concat(ByteString.copyFromUtf8("m".repeat(1000)));
-        List<SweptSpan> spans = List.of(SweptSpans.of(Keys.position(row), end));
-        assertThat(Stream.of(Keys.startOf(Keys.position(row) - 1), row, end.substring(0, 500), end))
+        ByteString end = row.concat(ByteString.copyFromUtf8("m"));
+        List<SweptSpan> spans = List.of(
+                SweptSpan.newBuilder().setFirst(Keys.position(row)).setEnd(end).build());
+        assertThat(Stream.of(Keys.startOf(Keys.position(row) - 1), row, end))
                 .filteredOn(key -> SweptSpans.include(spans, key))
                 .containsExactly(row);
     }

@@ -228,7 +228,7 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void soItDoesWhatItHadDoneOfTheOthersToTheColumn(int buckets) {
+    void soItDoesWhatItHadDoneOfTheOthersToTheRow(int buckets) {
         controlNodes = 3;
         start(3, buckets);
         String row = keyIn(0, buckets, "site-wide");
@@ -253,17 +253,20 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         seconds(1);
         steps.release();
         stop(deletion);
-        List<String> left = values(keys);
+        List<String> left = values(KEYS);
         assertThat(values(columns)).contains("old", ABSENT);
         doomed.forEach(Script::restartEmpty);
         survivor.start();
         new Rescuer(cluster).recover();
 
+        // The table keeps no name, so the row in which it stopped is in doubt as a whole.
         assertThat(verdicts(KEYS)).doesNotContain("old");
+        assertThat(verdicts(List.of(columns.getFirst(), columns.getLast()))).doesNotContain("old", ABSENT);
         keepAll();
         for (int wait : List.of(0, 20)) {
             seconds(wait);
-            assertThat(values(keys)).isEqualTo(left);
+            assertThat(values(KEYS)).isEqualTo(left);
+            assertThat(values(columns)).containsOnly("old");
         }
     }
 
