@@ -1,3 +1,4 @@
+import asyncio
 import queue
 
 import pytest
@@ -62,3 +63,22 @@ def test_quick_transactions_are_not_told_and_a_mistake_is_refused(cluster, told,
     assert told.empty()
     with pytest.raises(ValueError, match="a pair"):
         lhstore.connect(cluster.addresses, on_slow=told.put)
+
+
+def test_closing_the_store_leaves_a_commit_that_was_sent_unknown(cluster, store, row):
+    async def close_beside_commits():
+        closing = await lhstore.aio.connect(cluster.addresses, on_slow=(60, print))
+        transactions = [closing.begin() for _ in range(20)]
+        for column, tx in enumerate(transactions):
+            await tx.get(row, str(column))
+            tx.put(row, str(column), b"sent")
+        commits = [asyncio.create_task(tx.commit()) for tx in transactions]
+        await asyncio.wait(commits, return_when=asyncio.FIRST_COMPLETED, timeout=0.001)
+        await closing.close()
+        return await asyncio.gather(*commits, return_exceptions=True)
+
+    results = asyncio.run(close_beside_commits())
+    assert [result for result in results if not isinstance(result, int | lhstore.Error)] == []
+    with store.snapshot() as now:
+        for column, result in enumerate(results):
+            assert isinstance(result, int | lhstore.UnknownOutcomeError) or now.get(row, str(column)) is None

@@ -172,6 +172,8 @@ class Cluster:
     ) -> Message:
         """Gives a final answer, which may be a refusal. With a `generation`, only that one is asked."""
         now = self.now()
+        # Unlike `now`, this still works once the store is closed, when a commit's doubt has yet to be noted.
+        clock = asyncio.get_running_loop().time
         deadline = deadline or self.deadline()
         if now >= deadline:
             raise UnavailableError("timed out before the next request could be sent")
@@ -193,7 +195,7 @@ class Cluster:
             answer = connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)
             response = await (self._await_turns(answer, request, connection) if request.coordinate.read.turns else answer)
             if timeline:
-                timeline.asked(request, connection.address, self.now() - now, response)
+                timeline.asked(request, connection.address, clock() - now, response)
             if doubt and not doubt.raised and response is not None and response.coordinated.copy_too_old:
                 # No other copy can have arrived.
                 response.code = TOO_OLD
@@ -217,21 +219,21 @@ class Cluster:
                     raise RefusedError(f"{connection.address}: {connection.trouble}")
             if self.closed:
                 raise UnavailableError("the store was closed")
-            if self.now() - now >= patience * _COORDINATOR_SHARE:
+            if clock() - now >= patience * _COORDINATOR_SHARE:
                 patience *= 1.5
             if response is not None and response.coordinated.start_delay_millis:
                 delay = response.coordinated.start_delay_millis / 1000 * random.uniform(0.5, 1.5)
-                await asyncio.sleep(min(delay, deadline - self.now()))
-                request.coordinate.waited_millis += int((self.now() - now) * 1000)
-            elif self.now() - now < _HELD_SECONDS or not _queues(request):
+                await asyncio.sleep(min(delay, deadline - clock()))
+                request.coordinate.waited_millis += int((clock() - now) * 1000)
+            elif clock() - now < _HELD_SECONDS or not _queues(request):
                 # One that has waited for a turn or for room would be out of the queue while it backed off.
                 failures += 1
                 if reason == "waiting" and not doubt:
                     # One of very many that wait for one thing gains nothing by asking often.
-                    await asyncio.sleep(min(_CROWD_FACTOR * _pause(failures), deadline - self.now()))
+                    await asyncio.sleep(min(_CROWD_FACTOR * _pause(failures), deadline - clock()))
                 else:
                     await back_off(failures)
-            if self.closed or (now := self.now()) >= deadline:
+            if self.closed or (now := clock()) >= deadline:
                 raise _because(UnavailableError(f"timed out: {trouble}"), reason)
 
     async def _await_turns(

@@ -23,6 +23,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +85,18 @@ class StandbyTest {
             assertThat(standby.admin().standby().status().orElseThrow().state()).isEqualTo("following");
 
             east.kill(1);
+            // With no newer snapshot to show, a start is the same as the last one.
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
+                try (Snapshot shown = standby.snapshot()) {
+                    assertThatThrownBy(() -> standby.commitOnce(
+                                    shown.cursor(), Map.of(Key.of("mine"), Optional.empty()), List.of()))
+                            .isInstanceOf(RefusedException.class)
+                            .hasMessageContaining("standby");
+                    try (Snapshot next = standby.snapshot()) {
+                        return next.timestamp() == shown.timestamp();
+                    }
+                }
+            });
             west.kill(1);
             west.start(1);
             assertThatThrownBy(() -> standby.admin().times().ago(Duration.ofMillis(1)))

@@ -97,14 +97,16 @@ final class NodeServer {
             EarlyClasses.loadInBackground();
         }
         for (boolean hasServed = false; ; ) {
+            NodeServer server = null;
             try {
-                NodeServer server = open(config);
+                server = open(config);
                 hasServed = true;
                 server.serve(fits, probes);
             } catch (DamagedException damage) {
                 mend(config.folders().with(damage), damage);
             } catch (RuntimeException e) {
-                if (!(e instanceof ReopenException || (hasServed && Disk.isLackOfRoom(e)))) {
+                // Only the opening waits for room. After a sync has failed, for whatever reason, the process ends.
+                if (!(e instanceof ReopenException || (hasServed && server == null && Disk.isLackOfRoom(e)))) {
                     throw e;
                 }
                 LOG.warn("starting again: {}", e.getMessage());

@@ -92,10 +92,12 @@ public final class DetachedCommit {
                 value.ifPresentOrElse(bytes -> tx.put(Key.decode(key), bytes), () -> tx.delete(Key.decode(key))));
         tx.dependOn(reads);
         snapshot.requireHistoryOf(tx);
-        if (snapshot.timestamp() >= tx.timestamp()) {
+        if (snapshot.timestamp() > tx.timestamp()) {
             throw new IllegalArgumentException("the snapshot " + snapshot + " is in the future");
+        } else if (snapshot.timestamp() < tx.timestamp()) {
+            // On a standby they can be equal, and its nodes then say why they take no write.
+            check(tx);
         }
-        check(tx);
         if (isRepeat || changed.isPresent()) {
             tx.rollback();
         }
