@@ -2,10 +2,12 @@ package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Footprints;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.LockChains;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of a commit, in the order in which they are sent. The first is the primary. A null value is a deletion. */
@@ -57,6 +59,40 @@ public final class WriteList {
         Collections.swap(values, 0, index);
     }
 
+    /**
+     * Unless one is named, a contended key, since the primary is unlocked first. Otherwise the shortest, since every lock
+     * names it. Never one whose outcome an application could ask for, and not be told.
+     *
+     * @param first of several that are as good, the first from here on is chosen
+     */
+    void choosePrimary(int first, @Nullable ByteString named, Turns turns, Supplier<ByteString> standIn) {
+        int shortest = -1;
+        int contended = -1;
+        for (int step = 0; step < size(); step++) {
+            int i = (first + step) % size();
+            KeyKind kind = KeyKind.of(key(i));
+            if (key(i).equals(named)) {
+                contended = i;
+                break;
+            } else if (!kind.keepsOutcome() && !kind.isRun()) {
+                continue;
+            }
+            if (contended < 0 && turns.ticketFor(key(i)) != 0) {
+                contended = i;
+            }
+            if (shortest < 0 || key(i).size() < key(shortest).size()) {
+                shortest = i;
+            }
+        }
+        int chosen = contended < 0 ? shortest : contended;
+        makePrimary(Math.max(chosen, 0));
+        if (chosen < 0 || needsStandIn()) {
+            // Its deletion becomes the primary.
+            keys.add(0, standIn.get());
+            values.add(0, null);
+        }
+    }
+
     void rotate(int distance) {
         Collections.rotate(keys, distance);
         Collections.rotate(values, distance);
@@ -65,11 +101,5 @@ public final class WriteList {
     /** Whether the primary is too long for so many writes. */
     public boolean needsStandIn() {
         return (long) key(0).size() * size() > PRIMARY_COPIES_BYTES;
-    }
-
-    /** The deletion of this key becomes the primary. */
-    void addStandIn(ByteString key) {
-        keys.add(0, key);
-        values.add(0, null);
     }
 }

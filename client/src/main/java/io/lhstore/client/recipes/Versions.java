@@ -4,6 +4,7 @@ import io.lhstore.client.DatedEntry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.driver.Gapless;
 import io.lhstore.client.driver.VersionColumns;
 import io.lhstore.protocol.Timestamps;
 import java.util.List;
@@ -59,10 +60,8 @@ public final class Versions {
 
     /** The newest first, each with its commit's timestamp. They are fetched as the stream is consumed. */
     public Stream<DatedEntry> list(Snapshot snapshot, Key key) {
-        return VersionColumns.of(key).newestFirst(snapshot).stream()
-                .limit(keep)
-                .map(snapshot::getEntry)
-                .flatMap(Optional::stream);
+        Stream<Key> kept = VersionColumns.of(key).newestFirst(snapshot).stream().limit(keep);
+        return Gapless.map(kept, snapshot::getEntry).flatMap(Optional::stream);
     }
 
     /** Deletes them all. */

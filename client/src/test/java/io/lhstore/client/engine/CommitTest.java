@@ -10,6 +10,8 @@ import io.lhstore.client.ConflictException;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Script.Sent;
+import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.List;
@@ -49,6 +51,20 @@ class CommitTest {
         assertThat(commit).isCompletedWithValue(timestamp);
         assertThat(script.expectOne("1 secondary bb").request().getCommit().getCommit())
                 .isEqualTo(timestamp);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"USER", "STAND_IN"})
+    void aTriggerIsNeverThePrimarySinceItsOutcomeWouldBeForgotten(KeyKind primary) {
+        Writes writes = primary == KeyKind.USER ? writes("long".repeat(50)) : writes();
+        writes.delete(Notices.trigger("rank", Script.key("a"), 1));
+        var unused = txn.commit(writes);
+        script.issueTimestamps();
+
+        assertThat(script.sent())
+                .filteredOn(sent -> sent.request().hasPrewrite())
+                .map(sent -> KeyKind.of(sent.request().getPrewrite().getPrimary()))
+                .containsExactly(primary, primary);
     }
 
     @Test

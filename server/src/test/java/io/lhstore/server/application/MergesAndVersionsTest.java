@@ -22,6 +22,7 @@ import io.lhstore.server.Certificates;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,6 +179,20 @@ class MergesAndVersionsTest {
             assertThat(bodies.get(tx, key)).isEmpty();
             assertThat(bodies.get(tx, neighbour)).contains(bytes("other"));
         }
+    }
+
+    @Test
+    void aVersionThatCannotBeReadIsNotPassedOver() {
+        Versions bodies = new Versions(3);
+        Key key = pages.key("example.edu/", "content");
+        together(1, tx -> bodies.put(tx, key, bytes("only")));
+        Iterator<DatedEntry> kept;
+        try (Snapshot snapshot = store.snapshot()) {
+            kept = bodies.list(snapshot, key).iterator();
+        }
+
+        assertThatThrownBy(kept::hasNext).hasMessageContaining("ended");
+        assertThatThrownBy(kept::hasNext).hasMessageContaining("ended");
     }
 
     @Test
