@@ -5,7 +5,6 @@ import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Chain;
-import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Plants;
@@ -73,7 +72,6 @@ final class Oracle {
 
     private final Timers timers;
     private final Calls calls;
-    private final KnownCluster cluster;
     private final Timers.Chore checker;
     private final List<Round> inFlight = new ArrayList<>();
     private final Queue<Wish> waiting = new ArrayDeque<>();
@@ -89,8 +87,7 @@ final class Oracle {
     private long reportedAt;
     private @Nullable Round latest;
 
-    Oracle(Timers timers, Calls calls, KnownCluster cluster) {
-        this.cluster = cluster;
+    Oracle(Timers timers, Calls calls) {
         this.timers = timers;
         this.calls = calls;
         calls.voided.watch(() -> open.toList().stream().map(Start::timestamp).toList());
@@ -203,7 +200,6 @@ final class Oracle {
             inFlight.remove(this);
             fence = response.getFence();
             fenceOf = calls.cluster();
-            cluster.noteIssued(calls.cluster(), next, next + count - 1);
             for (Wish wish : wishes) {
                 if (wish.end()) {
                     wish.waiter.issued(response.getShown() != 0 ? response.getShown() : next);

@@ -111,7 +111,7 @@ public final class KnownCluster {
         }
     }
 
-    public synchronized void noteIssued(long generation, long first, long last) {
+    synchronized void noteIssued(long generation, long first, long last) {
         if (generation == id) {
             lowestIssued = Math.min(lowestIssued, first);
         } else {
