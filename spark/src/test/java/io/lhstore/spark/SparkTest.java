@@ -15,6 +15,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import io.lhstore.testing.TestCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -288,5 +289,19 @@ class SparkTest {
                         .save())
                 .hasMessageContaining("string or binary");
         assertThat(all(table)).isEmpty();
+    }
+
+    @Test
+    void aHoldIsRefusedATableThatWasMadeAgainSince() {
+        table("again");
+        store.admin().holds().create("earlier", Duration.ofHours(1));
+        try {
+            store.admin().tables().drop("again");
+            DataFrameReader held = read(table("again")).option("hold", "earlier");
+
+            assertThatThrownBy(() -> held.load().count()).hasStackTraceContaining("dropped and created again");
+        } finally {
+            store.admin().holds().release("earlier");
+        }
     }
 }
