@@ -89,13 +89,22 @@ final class RequestRoom {
     /** Counts the step until it is given back, but only while there is so much room that no claim would be refused. */
     boolean take(Step step) {
         long bytes = bytesByPriority[Priority.LOCK.ordinal()] + bytesOf(step);
-        if (isCrowded() || bytes + context.backlogBytes() > byteLimit / 2) {
+        long otherBytes =
+                Math.max(bytesByPriority[Priority.READ.ordinal()], bytesByPriority[Priority.FINISH.ordinal()]);
+        if (isCrowded() || Math.max(bytes + context.backlogBytes(), otherBytes) > byteLimit / 2) {
             return false;
         }
+        assert hasRoomFor(new StepAsCall(step)) : "the short way passed a full node";
         bytesByPriority[Priority.LOCK.ordinal()] = bytes;
         requests++;
         passedBytes = 0;
         return true;
+    }
+
+    private boolean hasRoomFor(Claim claim) {
+        Refusal refusal = take(claim);
+        giveBack(claim);
+        return refusal == null;
     }
 
     void giveBack(Step step) {

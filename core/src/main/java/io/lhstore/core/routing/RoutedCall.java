@@ -51,6 +51,8 @@ final class RoutedCall extends Claim implements Runnable {
     /** Null unless it has had to wait. */
     WaitingRoom.@Nullable Place place;
 
+    boolean needsReplicas;
+
     int group;
 
     /** The local replica whose state decided the route, and its epoch then. */
@@ -170,6 +172,14 @@ final class RoutedCall extends Claim implements Runnable {
     @Override
     public void waitsFor(ByteString key) {
         router.waiting.forKey(this, key);
+    }
+
+    @Override
+    public void waitsForReplicas(boolean waits) {
+        needsReplicas = waits;
+        if (waits) {
+            router.waiting.forReplicas(this);
+        }
     }
 
     @Override

@@ -115,10 +115,7 @@ final class StepRouter implements Step.Door, StepReader.Listener {
 
     private boolean serveAt(int bucket, Step step) {
         Replica replica = directory.leading(bucket, Keys.position(step.key));
-        if (replica == null
-                || context.tables.refusal(step.key, step.timestamp) != null
-                || (step.kind == Step.Kind.LOCK && router.waiting.keepsLocksOut(bucket))
-                || !admission.enter(step)) {
+        if (replica == null || context.tables.refusal(step.key, step.timestamp) != null || !admission.enter(step)) {
             return false;
         } else if (replica.serve(step, this)) {
             return true;

@@ -38,45 +38,55 @@ final class WaitingCalls {
 
     /** For the key's turn if that is what it asks for, and else for its lock. */
     void forKey(RoutedCall call, ByteString key) {
-        charge(call, call.request().hasTurn() ? Cause.TURN : Cause.KEY, key, true);
+        charge(
+                call,
+                call.request().hasTurn() ? Cause.TURN : Cause.KEY,
+                key,
+                call.where instanceof Away ? Code.RETRY : Code.OVERLOADED);
     }
 
-    void forLeader(RoutedCall call) {
+    void forBucket(RoutedCall call) {
         if (Groups.isBucket(call.group)) {
-            charge(call, Cause.BUCKET, call.group, true);
+            charge(call, Cause.BUCKET, call.group, Code.RETRY);
         }
     }
 
-    /** Whether so many of the bucket's writes are stuck that it gets no more. Steps and calls both ask this. */
-    boolean keepsLocksOut(int bucket) {
-        return admission.isCrowded() && room.isFull(Cause.BUCKET, bucket);
-    }
-
-    /** If true, the call has been answered. */
+    /**
+     * A prewrite waits for its bucket's replicas. On a crowded node it is charged before it is served, since a burst would
+     * fill the room before any had become slow. No step takes the short way there. If true, the call has been answered.
+     */
     boolean refusesLock(RoutedCall call) {
-        if (call.place != null || !call.request().hasPrewrite() || !keepsLocksOut(call.group)) {
-            return false;
+        if (call.request().hasPrewrite() && admission.isCrowded()) {
+            charge(call, Cause.BUCKET, call.group, Code.OVERLOADED);
         }
-        turnAway(call, Cause.BUCKET, Code.OVERLOADED);
-        return true;
+        return call.isAnswered();
     }
 
-    /** Charges a call that has become slow, since nobody says what that waits for. A disk's queue is no wait. */
+    /** The same for a read that no lease covers. */
+    void forReplicas(RoutedCall call) {
+        if (admission.isCrowded()) {
+            charge(call, Cause.BUCKET, call.group, Code.OVERLOADED);
+        }
+    }
+
+    /** Charges a call that has become slow, and that nobody has said to wait. A read in a disk's queue is at work. */
     void review(RoutedCall call) {
-        Request request = call.request();
         if (call.place != null
-                || call.isAnswered()
                 || context.now() - call.arrivedAt < Coordinator.STALLED_MILLIS
                 || !Groups.isBucket(call.group)) {
             return;
-        } else if (!(call.where instanceof Away)) {
-            if (stageOf(call) != Stage.READ && !request.hasCheck()) {
-                charge(call, Cause.BUCKET, call.group, false);
-            }
-        } else if (directory.lacksMajority(call.group)) {
-            forLeader(call);
-        } else if (call.source != Source.COORDINATOR && (request.hasGet() || request.hasTurn())) {
-            // A coordinator charges the whole step to its key.
+        }
+        Request request = call.request();
+        boolean isAway = call.where instanceof Away;
+        // Large commits keep many writes in progress for long. That harms nobody while there is room.
+        boolean isStuckWrite = stageOf(call) != Stage.READ && admission.isCrowded();
+        if (isStuckWrite || (isAway ? directory.lacksMajority(call.group) : call.needsReplicas)) {
+            forBucket(call);
+        } else if (call.source == Source.COORDINATOR) {
+            // Its coordinator has charged the whole step to the key.
+            return;
+        } else if ((request.hasGet() || request.hasTurn()) && (isAway || call.via == null)) {
+            // The leader may never see it: a relay sends one read of a hot key for all.
             forKey(call, request.getKey());
         }
     }
@@ -86,21 +96,22 @@ final class WaitingCalls {
         return !patience.hasRunOut(call) && (call.source != Source.CLIENT || context.outbox.isOpen(call.sender));
     }
 
-    /** The oldest transaction keeps its place. So do those that have come further, since others may wait for them. */
-    private void charge(RoutedCall call, Cause cause, Object awaited, boolean mayBeTurnedAway) {
+    /**
+     * The oldest transaction keeps its place. So do those that have come further, since others may wait for them.
+     *
+     * @param code if there is no place for it now. OVERLOADED says that it had no effect, and that this is the right node.
+     */
+    private void charge(RoutedCall call, Cause cause, Object awaited, Code code) {
         if (call.isAnswered() || (call.place != null && call.place.isFor(awaited))) {
             return;
         }
         call.leavePlace();
         Stage stage = stageOf(call);
         boolean reads = stage == Stage.READ && !call.request().hasRecheck();
-        long rank = reads ? call.request().getTimestamp() : stage == Stage.LOCK ? 0 : -1;
-        // Only a read that is served here has surely had no effect, and would do no better at another node.
-        Code code = reads && cause != Cause.BUCKET && !(call.where instanceof Away) ? Code.OVERLOADED : Code.RETRY;
-        // A leader bounds the bytes that it has proposed by itself.
-        call.place = mayBeTurnedAway
-                ? room.enter(cause, awaited, rank, 1, call.bytes, () -> turnAway(call, cause, code))
-                : room.enter(cause, awaited, rank, 1, 0, null);
+        long rank = reads ? call.request().getTimestamp() : stage == Stage.FINISH ? -1 : 0;
+        // A write that loses its place later stays in the log, and its next copy finds it there.
+        Runnable turnAway = () -> turnAway(call, cause, reads || call.place == null ? code : Code.RETRY);
+        call.place = room.enter(cause, awaited, rank, 1, call.bytes, turnAway);
     }
 
     private static Stage stageOf(RoutedCall call) {

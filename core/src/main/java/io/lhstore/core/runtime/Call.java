@@ -25,6 +25,9 @@ public interface Call {
     /** It waits for this key's turn or lock. If too many do, this answers it, or another of them. */
     default void waitsFor(ByteString key) {}
 
+    /** Whether it waits for a majority of its bucket's replicas. If too many do, this may answer it. */
+    default void waitsForReplicas(boolean waits) {}
+
     /** False if its sender is known to have stopped waiting. */
     default boolean isWanted() {
         return true;

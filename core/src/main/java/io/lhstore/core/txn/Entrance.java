@@ -67,7 +67,14 @@ final class Entrance {
     }
 
     void enter(Call call) {
-        boolean isKeptOut = switch (mode()) {
+        if (!keepsOut(call)) {
+            inside.accept(call);
+        }
+    }
+
+    /** If true, the call has been answered, or will enter later. */
+    boolean keepsOut(Call call) {
+        return switch (mode()) {
             case SERVING -> gate.refusesSnapshot(call) || holdsRead(call);
             case SETTLING -> gate.refusesSnapshot(call) || holdsRead(call) || settler.putsOff(call, () -> enter(call));
             case CLOSED -> gate.refuses(call) || holdsRead(call);
@@ -75,9 +82,6 @@ final class Entrance {
                 (!copier.shows(call.request()) && (copier.refuses(call) || gate.refuses(call))) || holdsRead(call);
             case TAKING_OVER -> call.request().hasRenew() ? gate.refuses(call) : awaitsTakeOver(call);
         };
-        if (!isKeptOut) {
-            inside.accept(call);
-        }
     }
 
     /** Whether it would go straight in. The safe point is for those inside to see to. */

@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.script.Hold;
 import io.lhstore.simulator.script.Script;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -111,15 +112,12 @@ class RefusalsTest extends Script {
         start(3, 1);
         long start = timestamp();
         Hold<RaftMessage> entries = hold(RaftMessage.class, message -> message.getEntriesCount() > 0);
-        for (int key = 0; key < 8; key++) {
-            var _ = ask(leader(0), prewrite(key + "/", start, "0/", "v"));
-        }
+        var rollbacks = IntStream.range(0, 8)
+                .mapToObj(key -> ask(leader(0), rollback(key + "/", start)))
+                .toList();
         assertRefused(getAt("k/", start), Code.OVERLOADED, "requests");
         entries.release();
-        for (int key = 0; key < 8; key++) {
-            assertThat(await(ask(leader(0), rollback(key + "/", start))).getCode())
-                    .isEqualTo(Code.OK);
-        }
+        rollbacks.forEach(answer -> assertThat(await(answer).getCode()).isEqualTo(Code.OK));
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -111,8 +112,9 @@ class WaitingTest extends Script {
         finish();
     }
 
-    @Test
-    void writesThatWaitForSlowFollowersLeaveRoomForOthers() {
+    @ParameterizedTest
+    @ValueSource(strings = {"prewrites", "checks", "prewrites all at once"})
+    void writesThatWaitForSlowFollowersLeaveRoomForOthers(String kind) {
         controlNodes = 3;
         start(5, BUCKETS);
         Host leader = leader(0);
@@ -120,10 +122,44 @@ class WaitingTest extends Script {
         int sound = soundBucketOn(leader, slow);
         long start = timestamp();
         List<Runnable> mends =
-                slow.stream().map(host -> host.slowLog(600 * MILLI)).toList();
-        keepAsking(leader, i -> about("prewrites", keyIn(0, BUCKETS, i + "-"), start));
+                slow.stream().map(host -> host.slowLog(900 * MILLI)).toList();
+        if (kind.endsWith("at once")) {
+            IntStream.range(0, CROWD)
+                    .forEach(i -> keepAsking(leader, about("prewrites", keyIn(0, BUCKETS, i + "-"), start)));
+            world.run(200 * MILLI);
+        } else {
+            keepAsking(leader, i -> about(kind, keyIn(0, BUCKETS, i + "-"), start));
+        }
         assertOthersAreServed(sound, leader);
         mends.forEach(Runnable::run);
+        finish();
+    }
+
+    @Test
+    void readsThatWaitForSlowFollowersLeaveRoomForOthers() {
+        settings = settings.with(Setting.LEASE_MILLIS, 0).with(Setting.ELECTION_MILLIS, 10_000);
+        start(3, BUCKETS);
+        Host leader = leader(0);
+        long start = timestamp();
+        var late = hold(RaftMessage.class, message -> message.getGroup() == 0);
+        keepAsking(leader, i -> about("gets", keyIn(0, BUCKETS, i + "-"), start));
+        assertOthersAreServed(1, leader);
+        late.release();
+        finish();
+    }
+
+    @Test
+    void readersOfAStuckLockLeaveRoomAtARelayToo() {
+        settings = settings.with(Setting.LOCK_EXPIRY_MILLIS, 60_000);
+        start(3, BUCKETS);
+        long owner = timestamp();
+        send(prewrite(HOT, owner, HOT, "v"));
+        long later = timestamp();
+        Host relay = followers(0).getFirst();
+        keepAsking(
+                relay, _ -> request(HOT, later).setGet(Request.Get.newBuilder().setRelays(3)));
+        assertOthersAreServed(0, relay);
+        send(rollback(HOT, owner));
         finish();
     }
 
@@ -189,6 +225,8 @@ class WaitingTest extends Script {
         return switch (kind) {
             case "gets" -> getAt(key, start);
             case "prewrites" -> prewrite(key, start, key, "v");
+            case "checks" ->
+                request(key, start).setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
             case "thin reads" -> reading(key).setTimestamp(start);
             default -> {
                 Request.Builder commit = Request.newBuilder().setTimestamp(start);

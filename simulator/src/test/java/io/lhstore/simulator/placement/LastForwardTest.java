@@ -90,7 +90,8 @@ class LastForwardTest extends Script {
         Runnable repair = isolate(leader.port());
 
         // No lease covers it, so it is in progress until the followers answer.
-        Request.Builder unconfirmed = getAt(KEY, start + Timestamps.ofMillis(60_000));
+        Request.Builder unconfirmed =
+                request(KEY, start + Timestamps.ofMillis(60_000)).setScan(Request.Scan.getDefaultInstance());
         List<CompletableFuture<Response>> reads =
                 IntStream.range(0, 50).mapToObj(_ -> ask(leader, unconfirmed)).toList();
         world.run(50 * MILLI);
