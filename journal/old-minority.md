@@ -41,12 +41,22 @@ Never taking a restarted quorum of four would do too, but a power loss in mid-mo
 
 ## The added wait
 
-| one of the five is down or emptied, and | 0.7.0 | now |
+| one of the five is emptied, or has been down for under 33 s, and | 0.7.0 | now |
 |---|---|---|
 | the others restart one at a time | Serves | Serves |
 | a second fails, and then the other three restart | Serves | Serves |
 | two or more restart together, as in a power loss | Serves | **The cluster waits** for the fifth, or for `node trust --all` |
 
-`status` names both steps. On six nodes or more, the exposure ends when the seat is replaced, after 33 s. A power loss from which one of the five never returns always needs the operator. It did before for the buckets on that node, but not for the whole cluster, nor for a `--role control` node.
+`status` names both steps. A power loss from which one of the five never returns always needs the operator. It did before for the buckets on that node, but not for the whole cluster, nor for a `--role control` node.
+`lhstore chaos` restarts all nodes beside a dead one, and now gives that word, provided that no bucket asks for it.
 
-Taking a dead voter out, so that four are left, would end most of that wait on five nodes. The model's runs with four voters cover its safety. It was not built: a voter that was only cut off could then no longer stand in for another, and the table would have to show the difference.
+With a spare node, the exposure ends when the seat is replaced, after 33 s. On five nodes it would have lasted for as long as the node was dead. So there the seat is left out at that same moment, and all four restarted are a quorum. These are the steps that the model's runs with four voters cover.
+
+| when a dead seat is left out | verdict |
+|---|---|
+| Never | Built first. On five nodes, the most common size, one dead machine and a later power loss stopped the cluster. |
+| After 3 s, as with a bench | Not built. Every slow restart would change the voters four times and copy the table. |
+| Once the node counts as lost | With a repair time of 1 s, a node that was away for 20 s lost its seat and the lead of the oracle, and `LaggardTest` failed. |
+| The same, but only after 30 s of silence | Chosen. |
+
+That has a price of its own. If two of the four then fail and the first node returns, it can't make a majority, where before it could after `node trust`, or at once if it had only been cut off. One of the two must return, or the group be recovered.

@@ -13,8 +13,8 @@ The fifth node, which had the true history, twice exited with "a change does not
 
 The exit follows from that, by reading. A follower takes an append at or below its commit index without comparing terms, so that node applied the other history's next change to its own table. To stop was right.
 
-**Fix.** The control group and the oracle need [three proven votes or all five](../old-minority.md), and their fifth voter shares a vote on its way in and out. The exit's message names the likely cause.
+**Fix.** The control group and the oracle need [three proven votes or all five](../old-minority.md), and their fifth voter shares a vote on its way in and out. A lost one that nobody can replace is left out. The exit's message names the likely cause.
 
 **Tests.** `OldMinorityTest`, and the simulator's seeds from 4500000000000. The planted bugs are `control-group-trusts-four`, which 15 of the first 16 seeds catch, and `fifth-vote-changes-at-once`.
 
-**Cost.** With one of the five down or emptied, two that restart together stop the cluster until the fifth is back, or an operator runs `node trust --all`. A change between four and five voters takes one more entry.
+**Cost.** With one of the five emptied, or down and not yet given up, two that restart together stop the cluster until the fifth is back, or an operator runs `node trust --all`. A change between four and five voters takes one more entry.

@@ -10,7 +10,7 @@
 
 **Fix.** Where they would shrink, a draining node keeps its seats until its last bucket has left. If another node can take them, it does so at once, as before.
 
-Keeping them until `node remove` was not built. A drained node is promised to hold nothing, and is often switched off, which would leave a dead seat that [makes a power loss wait](../old-minority.md).
+Keeping them until `node remove` was not built. A drained node is promised to hold nothing, and the operator is told to stop it before removing it.
 So a finished drain leaves what a cluster of four nodes has, and the manual says to add the new node first.
 
 **Test.** `DrainedSeatTest`.

@@ -73,8 +73,9 @@ record VoteSharing(int group, Configuration before, List<Integer> wanted, Layout
 
     /** A move that was given another target may keep two voters of one vote. One of them then gets its own. */
     Optional<Configuration> parted() {
-        // An even number of votes bears no more failures than one fewer.
+        // An even number of votes bears no more failures than one fewer, but it does bear one more old copy.
         boolean needsMore = wanted.size() % 2 == 1
+                || !Groups.isBucket(group)
                 || votesAmong(wanted).stream().mapToInt(vote -> vote.size() - 1).sum() > 1;
         for (List<Integer> vote : Votes.of(before)) {
             List<Integer> staying = vote.stream().filter(wanted::contains).toList();

@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Votes;
@@ -73,6 +74,23 @@ class VoteSharingTest {
 
         assertThat(Votes.of(parted)).containsExactlyInAnyOrder(List.of(1), List.of(4), List.of(2, 5), List.of(3));
         assertThat(towards(parted, 1, 2, 4, 5).parted()).isEmpty();
+    }
+
+    /** With three votes, two old copies would be a majority. */
+    @Test
+    void butFourSeatsOfTheControlGroupKeepFour() {
+        List<Integer> wanted = List.of(1, 2, 3, 4);
+        Configuration home =
+                Configuration.newBuilder().addAllVoters(List.of(1, 2, 3, 7)).build();
+
+        Configuration joined =
+                new VoteSharing(Groups.CONTROL, home, wanted, layout, _ -> true).of(List.of(1, 2, 3, 7, 4));
+        Configuration parted = new VoteSharing(Groups.CONTROL, joined, wanted, layout, _ -> true)
+                .parted()
+                .orElseThrow();
+
+        assertThat(Votes.of(joined)).hasSize(4).contains(List.of(1, 4));
+        assertThat(Votes.of(parted)).hasSize(5);
     }
 
     private VoteSharing towards(Configuration before, Integer... wanted) {

@@ -126,6 +126,39 @@ class OldMinorityTest extends CopyScript {
         assertAMajorityServesWithout(dead);
     }
 
+    @Test
+    void norDoesAPowerLossOnceThatSeatIsGivenUp() {
+        start(5, 1);
+        put(KEY, "kept");
+        Host dead = bench(cluster.hosts().getLast());
+        seconds(35);
+
+        restart(cluster.running());
+
+        assertAMajorityServesWithout(dead);
+        eventually(
+                "it has its seat again",
+                () -> cluster.layout.replicas(Groups.CONTROL).contains(id(dead)));
+    }
+
+    @Test
+    void theFourThatAreLeftBearAnotherFailureAndThenTakeBackTheFirst() {
+        start(5, 1);
+        put(KEY, "kept");
+        Host first = bench(cluster.hosts().getLast());
+        seconds(35);
+        Host second = bench(leader(Groups.CONTROL));
+        seconds(35);
+        assertThat(get(KEY)).isEqualTo("kept");
+
+        first.start();
+        seconds(10);
+        assertThat(Votes.of(configuration(Groups.CONTROL))).hasSize(4).contains(List.of(id(first)));
+        restart(cluster.running());
+
+        assertAMajorityServesWithout(second);
+    }
+
     /** The model in journal/release-model loses a commit with two old copies if the voters change in the same step. */
     @Test
     void theFifthVoterSharesAVoteOnItsWayInAndOut() {

@@ -154,6 +154,10 @@ public final class NodeLoad {
         return health().isFit() && !shunned;
     }
 
+    public boolean isSilentSince(long millis) {
+        return heardAt <= millis;
+    }
+
     public boolean removed() {
         return member.getState() == Member.State.REMOVED;
     }

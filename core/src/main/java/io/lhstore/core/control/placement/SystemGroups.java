@@ -21,6 +21,9 @@ public final class SystemGroups {
     private static final int LARGE = 5;
     private static final int SMALL = 3;
 
+    /** In times that it takes to count as down. However soon buckets are repaired, a slow restart costs no seat. */
+    private static final int SEAT_PATIENCE = 10;
+
     private final Plan plan;
     private final Roster roster;
     private final Settings settings;
@@ -124,6 +127,17 @@ public final class SystemGroups {
                                 && roster.loopsOf(host).stream().anyMatch(plan::hasBucketsOn));
     }
 
+    /**
+     * If several restart together, these groups need all their voters. So one that is dead, and that nobody can replace,
+     * is left out until it returns. The other four bear one more failure with it or without it.
+     */
+    private void dropDeadSeat(List<NodeLoad> seats) {
+        long since = plan.now() - SEAT_PATIENCE * settings.get(Setting.DOWN_MILLIS);
+        if (seats.size() == LARGE && count(seats, host -> !host.live) == 1) {
+            seats.removeIf(host -> host.member.getLost() && host.isSilentSince(since));
+        }
+    }
+
     private void order(int group, int otherGroup) {
         Placement placement = plan.get(group);
         List<NodeLoad> current = plan.hosts(placement);
@@ -158,6 +172,7 @@ public final class SystemGroups {
         if (chosen.size() < current.size() && keepsSeatsForDrain(current)) {
             chosen = new ArrayList<>(current);
         }
+        dropDeadSeat(chosen);
         boolean same = chosen.size() == current.size() && current.containsAll(chosen);
         if ((same && (!moving || current.getFirst().health().isFit()))
                 || chosen.size() < Math.min(SMALL, current.size())) {
