@@ -10,4 +10,4 @@
 
 **Fix.** Only the opening is tried again. A failed sync ends the process with its own reason, as the runbook says.
 
-**Test.** `FailedSyncTest`.
+**Test.** `PassingDiskFaultsTest.aSyncThatFailsForLackOfRoomEndsTheNodeWithThatReason`.

@@ -26,9 +26,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +98,7 @@ final class NodeServer {
             HeapPages.touchOnceInUse();
             EarlyClasses.loadInBackground();
         }
+        Set<String> suspects = new HashSet<>();
         for (boolean hasServed = false; ; ) {
             NodeServer server = null;
             try {
@@ -103,7 +106,7 @@ final class NodeServer {
                 hasServed = true;
                 server.serve(fits, probes);
             } catch (DamagedException damage) {
-                mend(config.folders().with(damage), damage);
+                mend(config.folders().with(damage), damage, suspects);
             } catch (RuntimeException e) {
                 // Only the opening waits for room. After a sync has failed, for whatever reason, the process ends.
                 if (!(e instanceof ReopenException || (hasServed && server == null && Disk.isLackOfRoom(e)))) {
@@ -161,10 +164,14 @@ final class NodeServer {
         return new NodeServer(config, opened);
     }
 
-    private static void mend(Path folder, DamagedException damage) throws IOException {
+    /** A read can go wrong while the file is sound, so a folder is given up only when a place has failed twice. */
+    private static void mend(Path folder, DamagedException damage, Set<String> suspects) throws IOException {
         if (DataFolder.repair(folder)) {
             LOG.warn("repaired damaged data ({}), and starting again", damage.getMessage());
+        } else if (suspects.add(damage.place())) {
+            LOG.warn("a check has failed ({}): starting again, to see whether that lasts", damage.getMessage());
         } else {
+            suspects.clear();
             LOG.warn(
                     "the data is damaged ({}): moved it to {}, and starting again as an empty disk",
                     damage.getMessage(),

@@ -188,12 +188,17 @@ final class RocksRows implements Rows, AutoCloseable {
         }
     }
 
+    /** A read can go wrong while the file is sound, so only a refusal that repeats is acted on. */
     private static Database openDatabase(Path folder, long memoryBytes, Disk disk) throws IOException {
-        while (true) {
+        for (boolean isSecond = false; ; isSecond = !isSecond) {
             try {
                 return new Database(folder, memoryBytes, disk, false);
             } catch (DamagedException refusal) {
-                if (!TableSalvage.beforeOpening(folder, disk, refusal)) {
+                if (!isSecond) {
+                    for (Path file : Disk.exists(folder) ? Disk.list(folder) : List.<Path>of()) {
+                        disk.dropCached(file);
+                    }
+                } else if (!TableSalvage.beforeOpening(folder, disk, refusal)) {
                     throw refusal;
                 }
             }
