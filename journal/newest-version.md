@@ -21,7 +21,10 @@ A second import to a still earlier state is known by its head, which names a low
 
 **A wrong guess.** At first the number in the dump's head was trusted. A run with both releases' Java and Python clients showed a head that 0.7.0's deletion had left, above the bad version. The dump's own versions now count first.
 
-**The first number** is the time, in milliseconds since 2026. With 1, a put that a running rewind spared was hidden by the higher numbers that the rewind brought back. That can still happen to a key that averaged over 1,000 puts a second.
+**The first number** is the timestamp's milliseconds, counted from 2026. With 1, a put that a running rewind spared was hidden by the higher numbers that the rewind brought back. That can still happen to a key that averaged over 875 puts a second.
+`ArchitectureTest` forbids taking a timestamp for a time, and lists this as an exception: the number is never shown as a time or compared with one.
+It only has to grow faster than a key's puts, and never go back. Timestamps do both, at 7/8 of the clock's pace while they are ahead of it. The time of day goes back when a clock is corrected, and would cost a round trip.
+Twelve digits end in 2054, so after a clock that far ahead all keys begin at the same number, as they did in 0.7.0.
 
 **Costs.** A put writes one more key, and so does a deletion. The first put of a key also deletes number 1, where a client of 0.7.0 would write. No call has more round trips, and observers of the column hear of the head.
 An import reads the heads once for each batch that has such columns, and lists each key that it overwrites. None of this was timed.

@@ -74,7 +74,7 @@ def _digits(number: int) -> bytes:
 
 
 def _first_number(start: int) -> int:
-    """The time, so that it is above the deleted versions that a rewind may yet bring back."""
+    """Above the deleted versions that a rewind may yet bring back. Unlike the time of day, it never goes back."""
     return max(1, min(millis_of(start) - _MILLIS_AT_2026, _HIGHEST_FIRST_NUMBER))
 
 

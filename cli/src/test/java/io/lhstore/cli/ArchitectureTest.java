@@ -211,6 +211,7 @@ class ArchitectureTest {
                         "SweepPasses",
                         "RescueCommand",
                         "Losses",
+                        "Versions",
                         "RecoveryPlans");
     }
 

@@ -75,7 +75,7 @@ public final class Versions {
         });
     }
 
-    /** The time, so that it is above the deleted versions that a rewind may yet bring back. */
+    /** Above the deleted versions that a rewind may yet bring back. It must never go back, which the time of day can. */
     private static long firstNumber(Transaction transaction) {
         long millis = Timestamps.millis(transaction.timestamp()) - MILLIS_AT_2026;
         return Math.max(1, Math.min(millis, HIGHEST_FIRST_NUMBER));
