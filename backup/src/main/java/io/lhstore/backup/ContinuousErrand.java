@@ -30,7 +30,12 @@ final class ContinuousErrand {
                 .setKeepMillis(exists ? points.read().keepMillis() : ContinuousPlans.DEFAULT_KEEP.toMillis());
         if (running != null) {
             refuse(ContinuousPlans.rivalry(running, exists ? archive.url() : errand.getUrl()));
+            long keptByPlace = plan.getKeepMillis();
             plan.mergeFrom(running.getContinuous()).clearStopping();
+            if (plan.getKeepsAll()) {
+                // The place has a longer time that the recovery has lost.
+                plan.clearKeepsAll().setKeepMillis(Math.max(keptByPlace, plan.getKeepMillis()));
+            }
         }
         // A time of 0 is not merged.
         plan.mergeFrom(ContinuousPlan.newBuilder()

@@ -10,6 +10,7 @@ import io.lhstore.backup.points.PointArchive;
 import io.lhstore.backup.points.Pruner;
 import io.lhstore.backup.points.Scrub;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ContinuousPlan;
@@ -43,6 +44,9 @@ final class ContinuousWork implements Carrier.Work {
     /** By most machines' clocks, so that one wrong clock drops no point. */
     private volatile long nowMillis;
 
+    /** By the newest confirmed table, which may be ahead of the job that this was given. */
+    private volatile long keepMillis = Long.MAX_VALUE;
+
     private volatile int buckets;
     private long shownVersion;
     private PointsProgress shown = PointsProgress.getDefaultInstance();
@@ -63,7 +67,7 @@ final class ContinuousWork implements Carrier.Work {
         PointTaker points = new PointTaker(store, archive, crew, job, tally);
         Pruner pruner = new Pruner(archive, System::nanoTime, marksSeen);
         Chore pruning = new Chore("dropping old points", _ -> {
-            show(pruner.prune(plan.getKeepMillis(), nowMillis));
+            show(pruner.prune(keepMillis, nowMillis));
             Optional<String> kept = place.keepsDeleted();
             if (kept.isPresent()) {
                 throw new IOException(kept.get());
@@ -98,6 +102,7 @@ final class ContinuousWork implements Carrier.Work {
 
     private Layout layout() {
         Layout layout = store.admin().copying().confirmedLayout();
+        keepMillis = ContinuousPlans.keepMillis(layout.jobs());
         nowMillis = layout.writtenMillis();
         buckets = layout.buckets();
         return layout;

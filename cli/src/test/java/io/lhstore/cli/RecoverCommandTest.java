@@ -3,9 +3,12 @@ package io.lhstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.points.PointArchive;
 import io.lhstore.cli.backup.RecoverCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.client.Cursor;
@@ -20,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -33,6 +37,8 @@ import picocli.CommandLine;
 
 /** Three real nodes. If two lose their disks, every bucket, the control group and the oracle lose a majority. */
 class RecoverCommandTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
     @TempDir
     Path folder;
 
@@ -56,6 +62,27 @@ class RecoverCommandTest {
     @AfterEach
     void stop() {
         cluster.close();
+    }
+
+    @Test
+    void aContinuousBackupDropsNoPointAfterTheControlGroupWasLostUntilItIsOrderedAgain() throws IOException {
+        start(3);
+        String url = "file://" + folder.resolve("live");
+        cli.run("backup", url, "--continuous", "--every", "1s", "--keep", "1s").ok();
+        PointArchive place = new PointArchive(Archive.at(url));
+        await().atMost(PATIENCE).until(() -> !place.read().points().isEmpty());
+        cluster.kill(1);
+        cluster.kill(2);
+
+        assertThat(cli.run("recover", "--lost", "1,2", "--accept-loss").ok()).contains("deletes no restore points");
+        long oldest = place.read().points().getFirst().timestamp();
+        await().atMost(PATIENCE).until(() -> place.read().points().size() > 8);
+        assertThat(place.read().points().getFirst().timestamp()).isEqualTo(oldest);
+        assertThat(cli.run("status").out()).contains("deletes no restore points");
+
+        cli.run("backup", url, "--continuous").ok();
+        await().atMost(PATIENCE).until(() -> place.read().points().getFirst().timestamp() > oldest);
+        assertThat(cli.run("status").out()).doesNotContain("deletes no restore points");
     }
 
     @Test

@@ -9,11 +9,13 @@ import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -151,16 +153,15 @@ public final class RecoverCommand implements Callable<Integer> {
         if (awaiting.isEmpty()) {
             recovery.last().ifPresent(last -> listDoubts(store, recovery.await(last, _ -> {})));
         }
+        Optional.ofNullable(ContinuousPlans.advice(
+                        store.admin().copying().confirmedLayout().jobs()))
+                .ifPresent(System.out::println);
         ParkedCommand.report(store.observers());
         return explain(store, awaiting);
     }
 
     private void listDoubts(Store store, Recovery.Plan done) {
-        if (!done.findsDoubts()) {
-            System.out.println(
-                    "not all nodes are upgraded, so no key is refused: any transaction from the time in doubt"
-                            + " may have lost its writes in a rebuilt bucket, and kept the others");
-        } else if (isServing(store)) {
+        if (isServing(store)) {
             DoubtList.save(store, doubts != null ? doubts : Path.of("doubts-%x.jsonl".formatted(done.id())));
         }
     }

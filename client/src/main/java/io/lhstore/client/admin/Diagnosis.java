@@ -10,6 +10,7 @@ import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
@@ -113,7 +114,7 @@ final class Diagnosis {
         if (recovering) {
             problems.add(
                     0,
-                    RecoveryPlans.describe(layout.recovery())
+                    RecoveryPlans.describe(layout.recovery(), layout)
                             + ". It goes on by itself, as long as the groups that do not wait for it have leaders.");
         } else if (survey.infos().stream().anyMatch(info -> info.getCondition().getHasDoubts())) {
             problems.add("A recovery has left keys in doubt, which reads refuse. `lhstore doubts` lists and settles"
@@ -131,6 +132,7 @@ final class Diagnosis {
         List<FeedHealth> feeds = FeedHealth.of(layout.feeds(), survey.nowMillis());
         Optional<BackupStatus> backup = BackupStatus.of(layout.jobs(), survey.nowMillis());
         backup.flatMap(BackupStatus::problem).ifPresent(problems::add);
+        Optional.ofNullable(ContinuousPlans.advice(layout.jobs())).ifPresent(problems::add);
         return new Status(
                 nodes.stream().allMatch(Status.Node::up)
                         && survey.infos().stream()

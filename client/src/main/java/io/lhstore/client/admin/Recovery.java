@@ -10,7 +10,6 @@ import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.Loops;
@@ -91,11 +90,6 @@ public final class Recovery {
             return recorded.getStage() == RecoveryPlan.Stage.DONE && !RecoveryPlans.hasWork(recorded);
         }
 
-        /** Whether keys are refused if it leaves them in doubt, which needs all nodes to be upgraded. */
-        public boolean findsDoubts() {
-            return layout.featureLevel() >= FeatureLevel.DOUBTS;
-        }
-
         /** What it may have cost was committed below this. 0 until it has taken one. */
         public long timestamp() {
             return recorded.getTimestamp();
@@ -173,7 +167,7 @@ public final class Recovery {
         /** Its stage, for people. */
         @Override
         public String toString() {
-            return RecoveryPlans.describe(recorded);
+            return RecoveryPlans.describe(recorded, layout);
         }
     }
 
@@ -246,7 +240,7 @@ public final class Recovery {
      * more to do about them, it is that one's plan. Empty if no group has lost a majority.
      *
      * @throws UnavailableException if it can't be told, as when another node that is needed is silent
-     * @throws RefusedException if one of the nodes is not lost
+     * @throws RefusedException if one of the nodes is not lost, or another runs an older release
      */
     public Optional<Plan> plan(Collection<Integer> nodes) {
         link.pause(SECOND_LOOK_MILLIS);

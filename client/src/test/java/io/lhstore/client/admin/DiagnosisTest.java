@@ -524,7 +524,11 @@ class DiagnosisTest {
                 .setLineage(Lineages.extend(Lineages.founding(7), 0xabc, List.of(), 5))
                 .setStage(RecoveryPlan.Stage.REBUILDING);
         plan.addGroupsBuilder().setHost(5);
-        layout.apply(layout.since(1).toBuilder().setVersion(2).setRecovery(plan).build());
+        layout.apply(layout.since(1).toBuilder()
+                .setVersion(2)
+                .setFeatureLevel(FeatureLevel.SUPPORTED)
+                .setRecovery(plan)
+                .build());
         assertThat(status().healthy()).isFalse();
         nodes.get(3).clearLeads();
         assertThat(String.join("\n", status().problems()))

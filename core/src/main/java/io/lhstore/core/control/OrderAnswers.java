@@ -45,8 +45,8 @@ final class OrderAnswers {
     /** Whether it says what an operator wants, and not how far a job or a feed's reader has come. */
     static boolean isAwaited(AdminRequest order) {
         return switch (order.getJob().getActionCase()) {
-            case SUBMIT, ABANDON, PROMOTE, DROP_RULE -> true;
-            case JOIN, PROGRESS, FINISH, TROUBLE, FAIL, START_OVER, REPORTED -> false;
+            case SUBMIT, JOIN, ABANDON, PROMOTE, DROP_RULE -> true;
+            case PROGRESS, FINISH, TROUBLE, FAIL, START_OVER, REPORTED -> false;
             case ACTION_NOT_SET -> !order.getFeed().hasAcknowledge();
         };
     }

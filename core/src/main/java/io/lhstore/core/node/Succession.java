@@ -191,7 +191,8 @@ final class Succession {
 
     /**
      * Nodes that were given up may be a quorum by themselves, with no need of anybody. To them the survivors are down,
-     * so every node keeps greeting members that are, or may be.
+     * so every node keeps greeting members that are, or may be. The survivors may all have left by then, so the
+     * recovered side keeps greeting the given-up nodes too.
      */
     void tick() {
         if (!greeting.isDue()) {
@@ -200,7 +201,7 @@ final class Succession {
         for (int draw = 0; draw < DRAWS; draw++) {
             Member member = context.layout.member(
                     1 + context.random.nextInt(context.layout.members().size()));
-            if (member != null && mayBeSilent(member) && member.getId() != context.self()) {
+            if (member != null && (mayBeSilent(member) || mayLiveOn(member)) && member.getId() != context.self()) {
                 membership.greet(member.getAddress());
                 break;
             }
@@ -213,6 +214,16 @@ final class Succession {
     /** The table never calls a draining member down. */
     private static boolean mayBeSilent(Member member) {
         return member.getState() == Member.State.DOWN || member.getState() == Member.State.DRAINING;
+    }
+
+    /** It does not if a member has its address by now. */
+    private boolean mayLiveOn(Member member) {
+        return member.getState() == Member.State.REMOVED
+                && context.lineage().getGenerationsList().stream()
+                        .anyMatch(generation -> generation.getGivenUpList().contains(member.getId()))
+                && context.layout.members().stream()
+                        .noneMatch(other -> other.getState() != Member.State.REMOVED
+                                && other.getAddress().equals(member.getAddress()));
     }
 
     List<String> warnings() {

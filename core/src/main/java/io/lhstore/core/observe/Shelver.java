@@ -194,11 +194,15 @@ final class Shelver {
         return !bucket.availability().isClosed() && shelf.history().unstamped() == 0;
     }
 
-    /** Only once the recovery has settled the old locks, which notify and end runs, and has defined where to park. */
+    /**
+     * Only once the recovery has settled the old locks, which notify and end runs, and has defined where to park. A
+     * promotion must have made all its notifications pending.
+     */
     private boolean mayPark() {
         Layout table = tenure.context().layout;
         return pending.isParking()
                 && isSteady()
+                && !bucket.availability().isSettling()
                 && table.version() >= bucket.doubts().tableVersion()
                 && !RecoveryPlans.isRunning(table.recovery())
                 && pending.observers().getVersion() >= table.observers().getVersion();

@@ -26,8 +26,7 @@ final class DoubtRules {
 
     /** Once the plan has its timestamp. A range with no survivor gets its rule when it is known what fills it. */
     static RecoveryPlan.Builder open(RecoveryPlan.Builder plan, Layout table) {
-        if (table.featureLevel() < FeatureLevel.DOUBTS
-                || StandbyPlans.running(table.jobs()) != null
+        if (StandbyPlans.isUnopened(table.jobs())
                 || plan.getGroupsList().stream().noneMatch(lost -> Groups.isBucket(lost.getGroup()))) {
             return plan;
         }

@@ -12,7 +12,6 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Doubts;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -88,6 +87,8 @@ public final class RecoveryDuties {
         Rebuilder rebuilder = new Rebuilder(context, replicas, order);
         if (context.generation() == RecoveryPlans.id(order)) {
             return answer;
+        } else if (RecoveryPlans.isFromOlderCommand(order, context.layout)) {
+            return answer.setCode(Code.INVALID).setDetail(RecoveryPlans.OLDER_COMMAND);
         } else if (context.layout.version() < order.getTableVersion()) {
             return answer.setCode(Code.RETRY)
                     .setDetail(Loops.name(context.self(), context.layout) + " has yet to get the newest table");
@@ -124,7 +125,10 @@ public final class RecoveryDuties {
             tidy();
         }
         // The generation may be ahead of the table, and then this plan has been replaced.
-        if (!RecoveryPlans.hasWork(plan) || context.generation() != RecoveryPlans.id(plan) || context.now() < nextAt) {
+        if (!RecoveryPlans.hasWork(plan)
+                || context.generation() != RecoveryPlans.id(plan)
+                || RecoveryPlans.awaitsLevel(plan, context.layout)
+                || context.now() < nextAt) {
             return;
         }
         nextAt = context.now()
@@ -165,7 +169,7 @@ public final class RecoveryDuties {
                 gauged = replicas.confirmedTable.isConfirmed() ? plan : gauged;
             }
             case TIMING -> {
-                if (hasJustGauged() || context.layout.featureLevel() < FeatureLevel.GAUGES_AGAIN) {
+                if (hasJustGauged()) {
                     rebuilder.rebuildOracle();
                 } else if (rebuilder.isLost(Groups.ORACLE)) {
                     report.setHighest(highWater.gauge(replicas));

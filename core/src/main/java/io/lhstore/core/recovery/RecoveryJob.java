@@ -88,6 +88,8 @@ public final class RecoveryJob {
         RecoveryPlan plan = call.request().getAdmin().getRecover();
         if (RecoveryPlans.id(plan) == RecoveryPlans.id(layout.recovery())) {
             call.reply(Code.OK);
+        } else if (RecoveryPlans.isFromOlderCommand(plan, layout)) {
+            call.reply(Code.INVALID, RecoveryPlans.OLDER_COMMAND);
         } else if (isNext(plan)) {
             ordered = plan;
             call.reply(Code.OK);
@@ -104,7 +106,7 @@ public final class RecoveryJob {
         } else if (layout.featureLevel() < FeatureLevel.DOUBTS) {
             call.reply(Code.UNSUPPORTED, FeatureLevel.advice(FeatureLevel.DOUBTS));
         } else if (RecoveryPlans.hasWork(layout.recovery())) {
-            call.reply(Code.RETRY, RecoveryPlans.describe(layout.recovery()));
+            call.reply(Code.RETRY, RecoveryPlans.describe(layout.recovery(), layout));
         } else {
             settling = Math.max(settling, through);
             call.reply(Code.OK);
@@ -163,7 +165,7 @@ public final class RecoveryJob {
             return settling > plan.getDoubtsSettled()
                     ? DoubtRules.settled(plan, settling).build()
                     : null;
-        } else if (context.generation() != RecoveryPlans.id(plan)) {
+        } else if (context.generation() != RecoveryPlans.id(plan) || RecoveryPlans.awaitsLevel(plan, layout)) {
             return null;
         }
         RecoveryPlan.Builder next = next(plan);

@@ -1,6 +1,5 @@
 package io.lhstore.core.replica;
 
-import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NamedHold;
@@ -27,6 +26,9 @@ final class ForgottenOrders {
     static void allowFor(Table.Builder table, long wallMillis) {
         stopSweeps(table);
         holdHistory(table, wallMillis);
+        table.getJobsBuilderList().stream()
+                .filter(job -> job.hasContinuous() && job.getState() == ClusterJob.State.RUNNING)
+                .forEach(job -> job.getContinuousBuilder().setKeepsAll(true));
         RecoveryPlan.Builder plan = table.getRecoveryBuilder();
         ObserverSet logged = plan.getObservers();
         if (logged.getVersion() > table.getObservers().getVersion()) {
@@ -48,8 +50,7 @@ final class ForgottenOrders {
                                 + " Run its command again if it is still wanted")
                         .getSweepBuilder()
                         .setStage(Stage.STOPPING)
-                        .setPaused(SweepPlans.isRule(job.getSweep().getTask())
-                                && table.getFeatureLevel() >= ExpiryRules.PAUSE_LEVEL);
+                        .setPaused(SweepPlans.isRule(job.getSweep().getTask()));
                 table.getRecoveryBuilder().addStopped(job.getSweep().getTask());
             }
         }

@@ -31,6 +31,25 @@ public final class ContinuousPlans {
                 .orElse(null);
     }
 
+    /** How far back the points must reach. None is dropped unless a running job says so. */
+    public static long keepMillis(List<ClusterJob> jobs) {
+        ClusterJob job = running(jobs);
+        return job == null || job.getContinuous().getKeepsAll()
+                ? Long.MAX_VALUE
+                : job.getContinuous().getKeepMillis();
+    }
+
+    /** What an operator has to do about a backup that a recovery has made keep all its points, or null. */
+    public static @Nullable String advice(List<ClusterJob> jobs) {
+        ClusterJob job = running(jobs);
+        return job != null && job.getContinuous().getKeepsAll()
+                ? "the continuous backup deletes no restore points, since a recovery may have lost your last command"
+                        + " about it: run `lhstore backup "
+                        + job.getContinuous().getUrl()
+                        + " --continuous --keep TIME` again, or `lhstore backup --stop`"
+                : null;
+    }
+
     /** The name of the feed that keeps the changes since its newest point. */
     public static String feed(ClusterJobOrBuilder job) {
         return FEED_PREFIX + job.getId();

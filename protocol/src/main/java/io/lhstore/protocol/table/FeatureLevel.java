@@ -25,9 +25,6 @@ public final class FeatureLevel {
     /** From here on, locks have footprints, and the keys that a recovery leaves in doubt are refused. */
     public static final int DOUBTS = 7;
 
-    /** A recovery gauges again if the node that is to rebuild the oracle has restarted. */
-    public static final int GAUGES_AGAIN = 7;
-
     /** From here on, beats say whether their sender's disk hangs, and which nodes are far behind. */
     public static final int TOLD_LAGS = 7;
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link RecoveryPlan} implies. The default plan is that of a cluster that was never recovered. */
 public final class RecoveryPlans {
+    public static final String OLDER_COMMAND =
+            "nothing was changed: this `lhstore` command is too old to recover, so upgrade it";
+
     private RecoveryPlans() {}
 
     public static long id(RecoveryPlanOrBuilder plan) {
@@ -26,6 +29,19 @@ public final class RecoveryPlans {
 
     public static boolean isRunning(RecoveryPlan plan) {
         return plan.hasLineage() && plan.getStage() != RecoveryPlan.Stage.DONE;
+    }
+
+    /**
+     * Whether it must stand still, since it runs only by the rules of its command's release. The lost nodes hold the level
+     * down until it has removed them. A recovery that release 0.6.0 began waits for the end of the upgrade.
+     */
+    public static boolean awaitsLevel(RecoveryPlan plan, Layout table) {
+        return isRunning(plan) && table.featureLevel() < Math.max(FeatureLevel.DOUBTS, plan.getPlannerLevel());
+    }
+
+    /** Whether it would run below this release's level. */
+    public static boolean isFromOlderCommand(RecoveryPlan order, Layout table) {
+        return Math.max(order.getPlannerLevel(), table.featureLevel()) < FeatureLevel.SUPPORTED;
     }
 
     /** Whether it is running, or the keys that it or a refill has left in doubt are yet to be found. */
@@ -46,7 +62,6 @@ public final class RecoveryPlans {
     /** Whether the node is about to rebuild the bucket at that position, and first takes what the other replicas have. */
     public static boolean readsSurvivor(Layout table, int node, long position) {
         return table.recovery().getStage() == RecoveryPlan.Stage.SEALING
-                && table.featureLevel() >= FeatureLevel.DOUBTS
                 && table.recovery().getGroupsList().stream()
                         .anyMatch(lost -> lost.getSurvivor() == node
                                 && lost.getHost() == node
@@ -129,8 +144,12 @@ public final class RecoveryPlans {
     }
 
     /** For people. */
-    public static String describe(RecoveryPlan plan) {
-        return "recovery %x is ".formatted(id(plan))
+    public static String describe(RecoveryPlan plan, Layout table) {
+        String subject = "recovery %x is ".formatted(id(plan));
+        if (awaitsLevel(plan, table)) {
+            return subject + "waiting until every node that is left runs the new release";
+        }
+        return subject
                 + switch (plan.getStage()) {
                     case GAUGING -> "asking every node for its highest timestamp";
                     case TIMING -> "waiting for the oracle";
@@ -147,7 +166,7 @@ public final class RecoveryPlans {
     /** What is wrong with a new plan, or null. */
     public static @Nullable String problem(RecoveryPlan plan) {
         if (plan.getPlannerLevel() < FeatureLevel.OLDEST) {
-            return "nothing was changed: this `lhstore` command is too old to recover, so upgrade it";
+            return OLDER_COMMAND;
         }
         int generation = Generations.of(plan.getFirstIndex());
         boolean valid = plan.getLineage().getGenerationsCount() > 0

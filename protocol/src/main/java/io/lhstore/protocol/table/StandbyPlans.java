@@ -44,6 +44,12 @@ public final class StandbyPlans {
         return job != null && job.getRestore().hasStandby() ? job : null;
     }
 
+    /** Whether it is a standby that has taken no commit. A promoted one takes them long before its job ends. */
+    public static boolean isUnopened(List<ClusterJob> jobs) {
+        ClusterJob job = running(jobs);
+        return job != null && !Restorations.hasOpenedWhole(job);
+    }
+
     /** The snapshot that readers get in place of the present, or 0. */
     public static long shown(List<ClusterJob> jobs) {
         ClusterJob job = running(jobs);

@@ -7,7 +7,6 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
@@ -83,9 +82,6 @@ public final class LossCheck {
     private final CleanedVersions cleaned = new CleanedVersions();
     private final Map<Long, RecoveryPlan> plans = new LinkedHashMap<>();
 
-    /** The recoveries that began before all nodes were upgraded. */
-    private final Set<Long> belowLevel = new HashSet<>();
-
     private final Set<Listing> listings = new LinkedHashSet<>();
 
     /** By plan: when its buckets began to be rebuilt. */
@@ -136,9 +132,6 @@ public final class LossCheck {
         listings.addAll(table.getListingsList());
         RecoveryPlan plan = table.getRecovery();
         if (plan.hasLineage()) {
-            if (cluster.layout.featureLevel() < FeatureLevel.DOUBTS) {
-                belowLevel.add(RecoveryPlans.id(plan));
-            }
             plans.merge(RecoveryPlans.id(plan), plan, (one, other) -> one.getStep() > other.getStep() ? one : other);
             if (plan.getStageValue() >= RecoveryPlan.Stage.REBUILDING_VALUE) {
                 rebuiltAt.putIfAbsent(RecoveryPlans.id(plan), cluster.world.now());
@@ -351,7 +344,7 @@ public final class LossCheck {
 
     /** No key may show a part of a transaction, or hide one that was acknowledged and then rolled back. */
     private void checkDoubts(Transaction writer, boolean isTorn, Predicate<ByteString> checked) {
-        if (listedAt == 0 || plans.values().stream().anyMatch(plan -> !mayRefuse(plan))) {
+        if (listedAt == 0) {
             return;
         }
         for (ByteString key : writer.writes.keySet()) {
@@ -371,10 +364,6 @@ public final class LossCheck {
                     !wasDropped || newestStart > writer.start,
                     () -> "rolled back, and not refused: " + FrameText.key(key) + " of " + writer.start);
         }
-    }
-
-    private boolean mayRefuse(RecoveryPlan plan) {
-        return !belowLevel.contains(RecoveryPlans.id(plan));
     }
 
     /** Two clocks that run ahead can make the period begin late. */

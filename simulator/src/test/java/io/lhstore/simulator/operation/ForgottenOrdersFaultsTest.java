@@ -35,6 +35,7 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,34 @@ class ForgottenOrdersFaultsTest extends Script {
 
         orderHold(HoldOrder.newBuilder().setName("recovery"));
         eventually("clean-up goes on", () -> cluster.layout.safePoint() > held);
+    }
+
+    @Test
+    void aLongerTimeForRestorePointsIsAcknowledgedOnlyOnceTheNodesHaveIt() {
+        controlNodes = 3;
+        start(3, 1);
+        ClusterJob.Builder backup = ClusterJob.newBuilder();
+        backup.getContinuousBuilder()
+                .setUrl("s3://b/live")
+                .setEveryMillis(60_000)
+                .setKeepMillis(DAY_MILLIS);
+        order(JobOrder.newBuilder().setSubmit(backup));
+        seconds(2);
+        backup.getContinuousBuilder().setKeepMillis(90 * DAY_MILLIS);
+        JobOrder.Builder longer = JobOrder.newBuilder()
+                .setRound(cluster.layout.jobs().getFirst().getRound())
+                .setJoin(backup);
+        Hold<PeerMessage> news =
+                hold(PeerMessage.class, message -> message.getDirective().hasTable());
+
+        CompletableFuture<Response> answer = ask(
+                leader(Groups.CONTROL),
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(longer)));
+        world.run(400 * World.MILLI);
+
+        assertThat(answer).isNotDone();
+        news.release();
+        assertThat(await(answer).getCode()).isEqualTo(Response.Code.OK);
     }
 
     @Test

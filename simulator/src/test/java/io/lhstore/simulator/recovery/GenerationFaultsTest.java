@@ -18,6 +18,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.Rescuer;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.script.Hold;
@@ -122,6 +123,33 @@ class GenerationFaultsTest extends Script {
         seconds(2);
         assertThat(givenUp).noneMatch(Host::isUp);
         assertThat(rest(givenUp)).allMatch(Host::isUp);
+    }
+
+    @Test
+    void soTheyDoIfEveryNodeThatTheyKnowHasGone() {
+        start(3, 1);
+        put("k/", "old");
+        List<Host> givenUp = List.copyOf(cluster.hosts().subList(0, 2));
+        Host survivor = cluster.host(3);
+        List<Wires.Port> away = givenUp.stream().map(Host::port).toList();
+        boolean[] healed = {false};
+        cluster.wires.tap((from, to, frame) -> healed[0] || away.contains(from) == away.contains(to)
+                ? frame
+                : frame.toBuilder().clear().build());
+        seconds(5);
+        new Rescuer(cluster).recover(List.of(1, 2));
+        List<Host> added =
+                List.of(cluster.add(Member.Role.ANY), cluster.add(Member.Role.ANY), cluster.add(Member.Role.ANY));
+        seconds(30);
+        survivor.destroy();
+        seconds(30);
+        leftInPieces = true;
+
+        healed[0] = true;
+        seconds(3);
+
+        assertThat(givenUp).noneMatch(Host::isUp);
+        assertThat(added).allMatch(Host::isUp);
     }
 
     @Test

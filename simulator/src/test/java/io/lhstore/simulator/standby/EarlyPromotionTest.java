@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
@@ -14,6 +15,7 @@ import io.lhstore.simulator.Rescuer;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Health;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.script.Hold;
 import io.lhstore.simulator.script.Script;
 import io.lhstore.simulator.world.Hardware;
@@ -38,7 +40,7 @@ class EarlyPromotionTest extends Script {
     private long commit;
     private Runnable beforeTheLoss = () -> {};
 
-    private void loseABucket() {
+    private void follow() {
         start(3, 2);
         standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
         IntStream.range(0, 8).forEach(_ -> standby.add(Member.Role.ANY));
@@ -46,7 +48,6 @@ class EarlyPromotionTest extends Script {
         world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
         sites = new Sites(cluster, standby, 40 * World.MILLI);
         lost = List.copyOf(standby.layout.replicas(0).subList(0, 2));
-        Host survivor = standby.host(standby.layout.replicas(0).get(2));
         int sound = IntStream.range(0, BUCKETS)
                 .filter(bucket -> standby.layout.replicas(bucket).stream()
                                 .filter(standby.layout.replicas(0)::contains)
@@ -59,9 +60,16 @@ class EarlyPromotionTest extends Script {
         sites.start();
         sites.awaitCaughtUp();
         seconds(1);
-        Hold<RaftMessage> news = new Hold<>(
-                        standby.wires, RaftMessage.class, sent -> sent.getGroup() == 0 && sent.getEntriesCount() > 0)
-                .to(survivor.port());
+    }
+
+    private Hold<RaftMessage> leaveTheSurvivorBehind() {
+        return new Hold<>(standby.wires, RaftMessage.class, sent -> sent.getGroup() == 0 && sent.getEntriesCount() > 0)
+                .to(standby.host(standby.layout.replicas(0).get(2)).port());
+    }
+
+    private void loseABucket() {
+        follow();
+        Hold<RaftMessage> news = leaveTheSurvivorBehind();
         commit = await(write(someone, "new", keys.getFirst(), keys.getLast()));
         sites.awaitCaughtUp();
         beforeTheLoss.run();
@@ -98,6 +106,31 @@ class EarlyPromotionTest extends Script {
         loseABucketAndPromote();
 
         assertARecoveryLeavesWholeTransactions();
+    }
+
+    @Test
+    void aRecoveryWhileThePromotionSettlesRefusesHalfATransaction() {
+        follow();
+        List<Host> doomed = lost.stream().map(standby::host).toList();
+        doomed.forEach(host -> host.hang(List.of(Lane.BULK)));
+        sites.beginPromotion();
+        eventually("it serves", () -> sites.job().getRestore().getStandby().getServing());
+        Hold<RaftMessage> news = leaveTheSurvivorBehind();
+        Client user = new Client(standby, new History(), "user", Options.DEFAULT);
+        await(write(user, "new", keys.getFirst(), keys.getLast()));
+        seconds(1);
+        doomed.forEach(Host::destroy);
+        news.stopCatching();
+        seconds(10);
+        assertThat(sites.job().getState()).isEqualTo(ClusterJob.State.RUNNING);
+
+        Rescuer rescuer = new Rescuer(standby);
+        rescuer.recover(lost);
+
+        rescuer.showDoubts((_, doubts) -> assertThat(doubts)
+                .map(doubt -> doubt.key().encoded())
+                .containsExactly(Recorded.encode(keys.getLast())));
+        eventually("it is promoted", () -> sites.job().getState() == ClusterJob.State.DONE);
     }
 
     /** A command returns once the job is said to serve. */

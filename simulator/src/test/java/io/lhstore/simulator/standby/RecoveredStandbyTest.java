@@ -3,8 +3,11 @@ package io.lhstore.simulator.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.checker.History;
+import io.lhstore.client.engine.Orders;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
@@ -12,17 +15,22 @@ import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.TableEntry;
+import io.lhstore.protocol.wire.TableOrder;
 import io.lhstore.simulator.Rescuer;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
@@ -37,6 +45,7 @@ import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +71,8 @@ class RecoveredStandbyTest extends Script {
     private Sites sites;
     private List<Host> lost;
     private int readers;
+    private Runnable beforeFollowing = () -> {};
+    private Runnable behindTheSurvivor = () -> {};
 
     @ParameterizedTest
     @ValueSource(ints = {0, LONG_SECONDS})
@@ -171,13 +182,11 @@ class RecoveredStandbyTest extends Script {
     }
 
     @Test
-    void soItDoesOnceAnUpgradeHasEnded() {
+    void soItDoesIfTheRecoveryEndsAnUpgrade() {
         featureLevel = StandbyPlans.RECOPY_LEVEL - 1;
         leaveTheSurvivorBehind(LONG_SECONDS);
-        recover();
-        seconds(10);
-        assertThat(status().state()).isEqualTo("stopped");
         upgradeStandby();
+        recover();
         sites.awaitCaughtUp();
 
         sites.promote();
@@ -236,6 +245,83 @@ class RecoveredStandbyTest extends Script {
         assertOnlyTheLowerHalfIsRefused();
     }
 
+    @Test
+    void aPromotionThatGoesBackHasTheTablesOfThatSnapshot() {
+        keptMillis = 3_600_000;
+        List<TableEntry> old = new ArrayList<>();
+        beforeFollowing = () -> {
+            give(TableOrder.newBuilder().setName("pages").setCreate(true));
+            give(TableOrder.newBuilder().setName("links").setCreate(true));
+            seconds(2);
+            old.addAll(cluster.layout.catalog().existing());
+        };
+        behindTheSurvivor = () -> {
+            give(TableOrder.newBuilder().setName("pages").setDrop(true));
+            give(TableOrder.newBuilder().setName("links").setDrop(true));
+            give(TableOrder.newBuilder().setName("links").setCreate(true));
+            give(TableOrder.newBuilder().setName("later").setCreate(true));
+        };
+        leaveTheSurvivorBehind(0);
+        sites.cut = _ -> true;
+        recover();
+        promoteWithoutTheSource();
+
+        assertThat(value(HIGH)).isEqualTo("old");
+        assertThat(standby.layout.catalog().existing())
+                .map(TableEntry::getId)
+                .containsExactly(old.getFirst().getId(), old.getLast().getId());
+    }
+
+    @Test
+    void aStaleBucketParksItsNotifications() {
+        beforeFollowing = this::defineObserver;
+        leaveTheSurvivorBehind(LONG_SECONDS);
+        sites.cut = _ -> true;
+        recover();
+        promoteWithoutTheSource();
+        seconds(10);
+
+        assertThat(backlogs(BucketBacklog.Observer::getPending)).containsExactly(0L, 1L);
+        assertThat(backlogs(BucketBacklog.Observer::getParked)).containsExactly(3L, 0L);
+    }
+
+    @Test
+    void soDoesOneWhoseSurvivorHasMissedThePromotion() {
+        keptMillis = 3_600_000;
+        beforeFollowing = this::defineObserver;
+        List<Hold<?>> news = followWithoutTheSurvivor(0);
+        promoteWithoutTheSource();
+        loseTheOthers(news);
+        recover();
+        seconds(10);
+
+        assertThat(backlogs(BucketBacklog.Observer::getPending)).containsOnly(0L);
+        assertThat(backlogs(BucketBacklog.Observer::getParked)).containsExactly(3L, 1L);
+    }
+
+    private List<Long> backlogs(ToLongFunction<BucketBacklog.Observer> count) {
+        Client client = reader();
+        return await(on(client, () -> Backlogs.ofAll(client.engine))).stream()
+                .map(bucket ->
+                        bucket.getObserversList().stream().mapToLong(count).sum())
+                .toList();
+    }
+
+    private void defineObserver() {
+        give(AdminRequest.newBuilder()
+                .setDefineObserver(
+                        ObserverDefinition.newBuilder().setName("watch").setColumnPrefix(ByteString.EMPTY)));
+        seconds(2);
+    }
+
+    private void give(TableOrder.Builder order) {
+        give(AdminRequest.newBuilder().setTable(order.setNow(timestamp())));
+    }
+
+    private void give(AdminRequest.Builder order) {
+        await(on(someone, () -> new Orders(someone.engine, 30_000).give(order.build(), world.newDice())));
+    }
+
     private void assertOnlyTheLowerHalfIsRefused() {
         assertThat(value(HIGH)).isEqualTo("new");
         assertThat(List.of(LOW, DELETED, ADDED))
@@ -292,6 +378,7 @@ class RecoveredStandbyTest extends Script {
                         .allMatch(
                                 group -> standby.layout.replicas(group).stream().allMatch(id -> id > 3)));
         sites = new Sites(cluster, standby, 40 * World.MILLI);
+        beforeFollowing.run();
         await(write(someone, "old", LOW, HIGH, DELETED, UNTOUCHED));
         sites.start();
         sites.keepReading();
@@ -308,6 +395,7 @@ class RecoveredStandbyTest extends Script {
         List.of(LOW, HIGH, ADDED).forEach(key -> change.write(key, "new"));
         change.write(DELETED, null);
         await(on(someone, change::commit));
+        behindTheSurvivor.run();
         sites.awaitCaughtUp();
         seconds(lagSeconds);
         return news;
@@ -320,7 +408,7 @@ class RecoveredStandbyTest extends Script {
     }
 
     private void recover() {
-        lost.forEach(_ -> standby.add(Member.Role.ANY, featureLevel));
+        lost.forEach(_ -> standby.add(Member.Role.ANY));
         new Rescuer(standby)
                 .recover(lost.stream()
                         .map(host -> standby.hosts().indexOf(host) + 1)
@@ -330,9 +418,9 @@ class RecoveredStandbyTest extends Script {
     private void upgradeStandby() {
         for (Host host : standby.running()) {
             host.terminate();
-            host.install(StandbyPlans.RECOPY_LEVEL);
+            host.install(FeatureLevel.SUPPORTED);
             host.start();
-            world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
+            seconds(5);
         }
     }
 

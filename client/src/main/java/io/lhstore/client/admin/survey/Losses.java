@@ -176,6 +176,7 @@ public final class Losses {
      */
     public RecoveryPlan plan(long id, long askedMillis) {
         refuseUnfit();
+        refuseOlderReleases();
         int lastMember = layout.members().stream().mapToInt(Member::getId).max().orElseThrow();
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
                 .setLineage(Lineages.extend(lineage, id, silentLost(), lastMember))
@@ -212,6 +213,26 @@ public final class Losses {
                 throw new RefusedException(Loops.name(member.getId(), layout)
                         + " answers and has its disk, so it is not lost: leave it out");
             }
+        }
+    }
+
+    /** The table can't have heard of an upgrade since the control group was lost, so a node's own word comes first. */
+    private void refuseOlderReleases() {
+        List<Integer> givenUp = silentLost();
+        List<String> older = layout.members().stream()
+                .filter(member -> !isRemoved(member.getId()) && !givenUp.contains(member.getId()))
+                .map(member -> nodes.containsKey(member.getId())
+                        ? nodes.get(member.getId()).getMember()
+                        : member)
+                .filter(member -> member.getFeatureLevel() < FeatureLevel.SUPPORTED)
+                .map(member -> "node " + Loops.nodeOf(member.getId(), layout))
+                .distinct()
+                .toList();
+        if (!older.isEmpty()) {
+            throw new RefusedException(
+                    "nothing was changed: bring a lost node or disk back if you can. A recovery needs"
+                            + " every node that is left to run the same release as this command, so first upgrade "
+                            + String.join(", ", older));
         }
     }
 

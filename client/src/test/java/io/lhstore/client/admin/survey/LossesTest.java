@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
@@ -151,7 +152,10 @@ class LossesTest {
         Table.Builder table = Table.newBuilder().setVersion(1).setBuckets(1).setFeatureLevel(4);
         table.getParametersBuilder().setCluster(7).setReplicas(3);
         for (int node = 1; node <= 5; node++) {
-            table.addMembersBuilder().setId(node).setAddress("n" + node);
+            table.addMembersBuilder()
+                    .setId(node)
+                    .setFeatureLevel(FeatureLevel.SUPPORTED)
+                    .setAddress("n" + node);
         }
         table.addPlacementsBuilder().setGroup(Groups.ORACLE).addReplicas(4);
         table.addPlacementsBuilder().setGroup(Groups.CONTROL).addReplicas(4);
@@ -164,7 +168,7 @@ class LossesTest {
 
     private static NodeInfo.Builder blank(int node) {
         NodeInfo.Builder info = NodeInfo.newBuilder().setTableVersion(1);
-        info.getMemberBuilder().setId(node).setFeatureLevel(4);
+        info.getMemberBuilder().setId(node).setFeatureLevel(FeatureLevel.SUPPORTED);
         return node == 4 ? info.addLeads(Groups.ORACLE).addLeads(Groups.CONTROL) : info;
     }
 
@@ -185,7 +189,7 @@ class LossesTest {
 
     private static NodeInfo holder(int node) {
         NodeInfo.Builder info = NodeInfo.newBuilder().setTableVersion(1);
-        info.getMemberBuilder().setId(node);
+        info.getMemberBuilder().setId(node).setFeatureLevel(FeatureLevel.SUPPORTED);
         info.addReplicasBuilder()
                 .setLastTerm(1)
                 .setLastIndex(9)

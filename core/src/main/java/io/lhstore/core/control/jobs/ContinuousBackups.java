@@ -26,7 +26,10 @@ final class ContinuousBackups implements JobKind {
         String rivalry = ContinuousPlans.rivalry(running, plan.getUrl());
         String objection = rivalry != null ? rivalry : ContinuousPlans.problem(plan);
         if (objection == null) {
-            running.getContinuousBuilder().setEveryMillis(plan.getEveryMillis()).setKeepMillis(plan.getKeepMillis());
+            running.getContinuousBuilder()
+                    .setEveryMillis(plan.getEveryMillis())
+                    .setKeepMillis(plan.getKeepMillis())
+                    .clearKeepsAll();
         }
         return objection;
     }

@@ -36,14 +36,18 @@ public final class ObserverCatalog {
         }
     }
 
-    /** Gives each observer a place for {@link Parked} notifications, while a bucket comes back with old ones. */
     public void followRecovery() {
         if (layout.featureLevel() >= Parked.LEVEL && bringsBackOldData()) {
-            for (ObserverDefinition observer : observers.getObserversList()) {
-                define(ObserverDefinition.newBuilder()
-                        .setName(Parked.nameFor(Parked.origin(observer.getName())))
-                        .build());
-            }
+            defineParked();
+        }
+    }
+
+    /** Gives each observer a place for {@link Parked} notifications, since a bucket comes back with old ones. */
+    void defineParked() {
+        for (ObserverDefinition observer : observers.getObserversList()) {
+            define(ObserverDefinition.newBuilder()
+                    .setName(Parked.nameFor(Parked.origin(observer.getName())))
+                    .build());
         }
     }
 

@@ -71,7 +71,7 @@ final class RestorePhases implements JobKind {
         this.fence = fence;
         this.layout = layout;
         this.catalog = catalog;
-        standby = new StandbyLoading(layout, tables);
+        standby = new StandbyLoading(layout, catalog, tables);
     }
 
     void hear(GroupFact fact) {
@@ -101,7 +101,10 @@ final class RestorePhases implements JobKind {
                 .clearTimestamp()
                 .clearFoundEmpty()
                 .clearAbandoning();
-        if (plan.hasStandby() && catalog.observers().getObserversCount() > 0) {
+        if (!Restorations.isWhole(plan) && layout.featureLevel() < FeatureLevel.SUPPORTED) {
+            // Like the recovery that it completes, it runs only by this release's rules.
+            return FeatureLevel.advice(FeatureLevel.SUPPORTED);
+        } else if (plan.hasStandby() && catalog.observers().getObserversCount() > 0) {
             return "a standby gets its observers from the source: drop this cluster's own first";
         } else if (plan.hasStandby() && tables.hasAny()) {
             return "a standby gets its tables from the source: drop this cluster's own first";
@@ -277,7 +280,7 @@ final class RestorePhases implements JobKind {
         RestorePlan.Builder plan = job.getRestoreBuilder();
         if (hearing.round != job.getRound() || hearing.phase != plan.getPhase()) {
             hearing = new Hearing(job.getRound(), plan.getPhase());
-            standby = new StandbyLoading(layout, tables);
+            standby = new StandbyLoading(layout, catalog, tables);
         }
         boolean allStepped = Restorations.ranges(plan).stream().allMatch(hearing.stepped::covers);
         boolean spoiled = hearing.kinds.contains(Kind.SPOILED);

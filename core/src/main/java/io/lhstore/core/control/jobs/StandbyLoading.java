@@ -19,12 +19,15 @@ final class StandbyLoading {
     private static final String LEADERLESS = "it waits until every bucket has a leader. If `lhstore status` shows one"
             + " that has lost its majority, bring its nodes back or run `lhstore recover`";
 
+    /** As release 0.6.0 left it. */
     private static final String STOPPED =
             StandbyPlans.RECOVERED + ", so the buckets that were rebuilt may lack a part of its snapshot";
+
     private static final String CATCHING_UP =
             StandbyPlans.RECOVERED + ", and its rebuilt buckets have yet to catch up with the source";
 
     private final Layout layout;
+    private final ObserverCatalog observers;
     private final TableCatalog tables;
     private final StandbyProgress progress = new StandbyProgress();
 
@@ -43,7 +46,8 @@ final class StandbyLoading {
     private boolean released;
     private @Nullable StandbyRounds rounds;
 
-    StandbyLoading(Layout layout, TableCatalog tables) {
+    StandbyLoading(Layout layout, ObserverCatalog observers, TableCatalog tables) {
+        this.observers = observers;
         this.tables = tables;
         this.layout = layout;
     }
@@ -80,6 +84,9 @@ final class StandbyLoading {
         if (isRecovered && !plan.hasWhole()) {
             return "the standby was recovered during its first copy";
         } else if (isRecovered && !plan.getPromoting()) {
+            if (layout.featureLevel() < StandbyPlans.RECOPY_LEVEL) {
+                return null;
+            }
             allowForRecovery(plan);
         }
         if (plan.getPromoting() || !plan.getStopped().isEmpty()) {
@@ -119,10 +126,7 @@ final class StandbyLoading {
 
     /** Lost replicas may have reported a snapshot that was begun before the recovery's end, so only a later one counts. */
     private void allowForRecovery(StandbyPlan.Builder plan) {
-        if (layout.featureLevel() < StandbyPlans.RECOPY_LEVEL) {
-            plan.setStopped(STOPPED);
-            return;
-        } else if (plan.getStopped().equals(STOPPED)) {
+        if (plan.getStopped().equals(STOPPED)) {
             plan.clearStopped();
         }
         if (plan.getNext().getRecovery() != RecoveryPlans.id(layout.recovery())) {
@@ -148,15 +152,18 @@ final class StandbyLoading {
             return true;
         }
         long common = StandbySnapshots.lastUpTo(plan.build(), earliest);
-        if (common != 0 && StandbyPlans.pin(common) >= fence) {
+        if (common != 0 && StandbyPlans.pin(common) >= fence && tables.knowsAllAt(common)) {
             StandbySnapshots.goBack(plan, common);
+            tables.replace(tables.catalog().at(common), common);
             plan.setStopped(StandbyPlans.RECOVERED + ", and has gone back to the last snapshot that all buckets had");
+        } else if (layout.featureLevel() < FeatureLevel.DOUBTS) {
+            plan.setStopped(StandbyPlans.RECOVERED + ", so a promotion must refuse some buckets' keys, and "
+                    + FeatureLevel.advice(FeatureLevel.DOUBTS));
+            return false;
         } else {
+            observers.defineParked();
             plan.setStopped(StandbyPlans.RECOVERED + ", and some buckets were left with the snapshot at " + earliest
-                    + ", which the others no longer had. "
-                    + (layout.featureLevel() < FeatureLevel.DOUBTS
-                            ? "Transactions since then may be there in part"
-                            : "Their keys are refused: see `lhstore doubts`"));
+                    + ", which the others no longer had. Their keys are refused: see `lhstore doubts`");
         }
         return true;
     }

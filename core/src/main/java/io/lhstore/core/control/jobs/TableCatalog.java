@@ -156,6 +156,11 @@ public final class TableCatalog {
                 .toList());
     }
 
+    /** Whether no table that the snapshot had can have been forgotten. */
+    boolean knowsAllAt(long snapshot) {
+        return catalog.set().getForgottenUntil() <= snapshot;
+    }
+
     /** For a promotion, which may have gone back to a snapshot that still has the keys of a cleared table. */
     void clearAgainFrom(long snapshot) {
         catalog.set().getEntriesList().stream()

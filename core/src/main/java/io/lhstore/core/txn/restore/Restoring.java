@@ -14,6 +14,7 @@ import io.lhstore.core.txn.view.Gate;
 import io.lhstore.core.txn.view.Lease;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -109,6 +110,7 @@ public final class Restoring {
             step = step.toBuilder().setCopy(promotion(StandbyPlans.whole(job))).build();
             if (lastSnapshot(StandbyPlans.whole(job)) < StandbyPlans.whole(job)) {
                 StaleKeys.refusal(bucket, context.layout).forEach(refusal -> cells.proposals.add(refusal, null));
+                parkLoaded(job.getRestore());
             }
         }
         if (kind == Kind.OPENED && !Restorations.isWhole(job.getRestore())) {
@@ -126,9 +128,16 @@ public final class Restoring {
         }
         DoubtState.Builder table = DoubtState.newBuilder().setTableVersion(context.layout.version());
         cells.proposals.add(new BucketCommand.Doubts(table.build()), null);
-        if (Restorations.isBesideNewerKeys(refill)
+        if (Restorations.isBesideNewerKeys(refill)) {
+            parkLoaded(refill);
+        }
+    }
+
+    /** Other buckets have newer keys, and among them the writes of runs whose notifications are back in this one. */
+    private void parkLoaded(RestorePlan plan) {
+        if (context.layout.featureLevel() >= Parked.LEVEL
                 && bucket.pending().observers().getObserversCount() > 0) {
-            ParkOrder.Builder loaded = ParkOrder.newBuilder().setBelow(refill.getTimestamp() + 1);
+            ParkOrder.Builder loaded = ParkOrder.newBuilder().setBelow(plan.getTimestamp() + 1);
             cells.proposals.add(new BucketCommand.Park(loaded.build()), null);
         }
     }
