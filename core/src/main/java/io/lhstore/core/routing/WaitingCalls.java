@@ -108,7 +108,10 @@ final class WaitingCalls {
         call.leavePlace();
         Stage stage = stageOf(call);
         boolean reads = stage == Stage.READ && !call.request().hasRecheck();
-        long rank = reads ? call.request().getTimestamp() : stage == Stage.FINISH ? -1 : 0;
+        // The holder of a turn has the newest snapshot, and marks its reads as urgent.
+        boolean isAwaited =
+                !reads || (call.request().getUrgent() && !call.request().hasTurn());
+        long rank = !isAwaited ? call.request().getTimestamp() : stage == Stage.FINISH ? -1 : 0;
         // A write that loses its place later stays in the log, and its next copy finds it there.
         Runnable turnAway = () -> turnAway(call, cause, reads || call.place == null ? code : Code.RETRY);
         call.place = room.enter(cause, awaited, rank, 1, call.bytes, turnAway);

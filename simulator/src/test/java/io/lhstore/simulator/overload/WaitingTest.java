@@ -57,9 +57,41 @@ class WaitingTest extends Script {
             world.run(100 * MILLI);
         }
         seconds(2);
-        assertThat(rateOverSeconds(2)).isGreaterThan(0.8 * best);
+        double rate = rateOverSeconds(2);
+        assertThat(rate).isGreaterThan(0.8 * best);
         assertOthersAreServed(0);
         finish();
+    }
+
+    @Test
+    void readersThatAreTurnedAwayAskSeldomAndAllGoOnOnceTheLockHasGone() {
+        settings = settings.with(Setting.LOCK_EXPIRY_MILLIS, 60_000);
+        start(3, BUCKETS);
+        long owner = timestamp();
+        send(prewrite(HOT, owner, HOT, "v"));
+        Client client = client();
+        IntStream.range(0, CROWD / 2).forEach(_ -> running.add(read(client, HOT)));
+        seconds(4);
+        long refused = counter("refused_waiting");
+        seconds(2);
+        assertThat(counter("refused_waiting") - refused).isLessThan(LIMIT / 4);
+
+        send(rollback(HOT, owner));
+        world.run(100 * MILLI);
+        assertThat(running).allMatch(CompletableFuture::isDone);
+        finish();
+    }
+
+    @Test
+    void theReadOfATurnsHolderGetsAPlaceInALineThatIsFull() {
+        start(3, BUCKETS);
+        long owner = timestamp();
+        send(prewrite(HOT, owner, HOT, "v"));
+        long earlier = timestamp();
+        IntStream.range(0, LIMIT).forEach(_ -> running.add(ask(leader(0), getAt(HOT, earlier))));
+        var holders = ask(leader(0), getAt(HOT, timestamp()).setUrgent(true));
+        send(rollback(HOT, owner));
+        assertThat(await(holders).getCode()).isEqualTo(Code.OK);
     }
 
     /** The oldest goes first, so the head of the queue is always about to give up. */
