@@ -1,4 +1,5 @@
 import random
+import tracemalloc
 
 import pytest
 import zstandard
@@ -40,3 +41,25 @@ def test_a_frame_that_is_too_large_or_not_whole_is_refused():
     for frame in (b"", b"junk", sound[:-1], sound + sound, large, understated, unsized):
         with pytest.raises(lhstore.Error, match="does not know"):
             unpack(b"\2" + frame)
+
+
+@pytest.mark.parametrize("call", ["list", "scan", "changes"])
+def test_a_page_of_sparse_values_is_unpacked_one_value_at_a_time(store, row, call):
+    sparse = bytes(1 << 20)
+    with store.snapshot() as before:
+        for first in range(0, 100, 20):
+            store.transact(lambda tx, first=first: [tx.put(row, f"{i:02}", sparse) for i in range(first, first + 20)])
+        with store.snapshot() as now:
+            entries = {
+                "list": lambda: now.list(row),
+                "scan": lambda: now.scan(row_prefix=row),
+                "changes": lambda: now.changes(before.cursor(), row_prefix=row),
+            }[call]
+            tracemalloc.start()
+            try:
+                values = [type(entry[-1]) is bytes and entry[-1] == sparse for entry in entries()]
+                peak = tracemalloc.get_traced_memory()[1]
+            finally:
+                tracemalloc.stop()
+    assert values == [True] * 100
+    assert peak < 16 << 20

@@ -19,6 +19,7 @@ from lhstore._encoding import (
     read_cursor,
     scoped,
     unpack,
+    unpack_later,
     unscoped,
     write_cursor,
 )
@@ -198,7 +199,7 @@ class Attempt:
 
         def stored(items: Iterable[Message]) -> list[tuple[Key, bytes]]:
             return [
-                ((scoped(known.id, item.row), item.column), b"" if scan.keys_only else unpack(item.value))
+                ((scoped(known.id, item.row), item.column), b"" if scan.keys_only else unpack_later(item.value))
                 for item in items
                 if scan.takes_column(item.column)
             ]
@@ -252,7 +253,7 @@ class Attempt:
         name = naming(row_prefix, column_prefix)
         return Listing(
             partial(fetch, {"table": table, "row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}),
-            lambda items: [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items],
+            lambda items: [(name(i.row), name(i.column), None if i.deleted else unpack_later(i.value)) for i in items],
         )
 
     async def page_of_changes(self, since: int | str, wanted: dict[str, Any], resume: bytes) -> Message:

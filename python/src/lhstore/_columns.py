@@ -8,7 +8,7 @@ import sys
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypedDict
 
-from lhstore._encoding import Name, encode, unpack, unscoped
+from lhstore._encoding import Name, encode, unpack_later, unscoped
 from lhstore._listing import Listing, OwnWrites, Paged
 from lhstore._reads import Reads, Trail
 from lhstore._schema import Message
@@ -127,14 +127,14 @@ class RowListing(Listing[tuple[Any, bytes]]):
 
     def _merge(self, items: Message) -> Iterable[tuple[bytes, bytes]]:
         self._last_page_keys = len(items)
-        return self._own.into([(item.column, b"" if self._keys_only else unpack(item.value)) for item in items])
+        return self._own.into([(item.column, b"" if self._keys_only else unpack_later(item.value)) for item in items])
 
     def take(self, end: type[Exception]) -> tuple[Any, bytes]:
         if not self._ready:
             if self._trail:
                 self._trail.show_end()
             raise end
-        column, value = self._ready.popleft()
+        column, value = super().take(end)
         if self._trail:
             self._trail.show(column)
         self._left -= 1

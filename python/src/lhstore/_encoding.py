@@ -104,6 +104,15 @@ def pack(value: bytes, zstd: bool) -> bytes:
     return _PLAIN + value
 
 
+class Packed(bytes):
+    """A value in its stored form. A page is bounded in that, and may be thousands of times as large once it is unpacked."""
+
+
+def unpack_later(stored: bytes) -> bytes:
+    """The value, or a `Packed` that a `Listing` unpacks as it hands it out."""
+    return stored[1:] if stored[:1] == _PLAIN else Packed(stored)
+
+
 def unpack(stored: bytes) -> bytes:
     if stored[:1] == _PLAIN:
         return stored[1:]

@@ -5,8 +5,9 @@ import operator
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar, cast
 
+from lhstore._encoding import Packed, unpack
 from lhstore._schema import Message
 
 T = TypeVar("T")
@@ -45,7 +46,7 @@ class Paged(ABC, Generic[T]):
 class Listing(Paged[T]):
     """It moves on only with a whole page, so after an error or a cancellation it goes on where it was.
 
-    A generator would end at either, and the rest would pass for empty.
+    A generator would end at either, and the rest would pass for empty. Each entry is a tuple that ends with its value.
     """
 
     def __init__(
@@ -79,7 +80,11 @@ class Listing(Paged[T]):
     def take(self, end: type[Exception]) -> T:
         if not self._ready:
             raise end
-        return self._ready.popleft()
+        entry: Any = self._ready[0]
+        if type(entry[-1]) is Packed:
+            entry = (*entry[:-1], unpack(entry[-1]))
+        self._ready.popleft()
+        return cast(T, entry)
 
     def close(self) -> None:
         self._fetched_all = True
