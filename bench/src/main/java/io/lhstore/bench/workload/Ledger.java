@@ -95,7 +95,7 @@ public final class Ledger {
     }
 
     private void add(long entry) {
-        LongArrayList stripe = stripes.get((int) ((entry + id(entry)) % STRIPES));
+        LongArrayList stripe = stripes.get(Math.floorMod(entry + id(entry), STRIPES));
         synchronized (stripe) {
             stripe.add(entry);
         }
