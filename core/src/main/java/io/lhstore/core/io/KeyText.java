@@ -19,14 +19,19 @@ public final class KeyText {
     public static String of(Span span) {
         ByteString key = span.from();
         if (span.isOneKey() && !KeyKind.of(key).isInternal() && Keys.isValid(key)) {
-            return (Keys.isInNamedTable(key) ? "table " + TableIds.text(Keys.table(key)) + ", " : "") + "row "
-                    + quoted(Keys.row(key)) + ", column " + quoted(Keys.column(key));
+            return ofRow(key) + ", column " + quoted(Keys.column(key));
         }
         return "the keys at the positions from %016x to %016x"
                 .formatted(span.positions().first(), span.positions().last());
     }
 
-    public static String quoted(byte[] name) {
+    /** A name without its table would be taken for the default one's, and shown to whoever may read that. */
+    public static String ofRow(ByteString key) {
+        return (Keys.isInNamedTable(key) ? "table " + TableIds.text(Keys.table(key)) + ", " : "") + "row "
+                + quoted(Keys.row(key));
+    }
+
+    private static String quoted(byte[] name) {
         ByteString shown = ByteString.copyFrom(name, 0, Math.min(name.length, LONGEST_BYTES));
         String text = shown.isValidUtf8() && shown.toStringUtf8().chars().noneMatch(Character::isISOControl)
                 ? shown.toStringUtf8()

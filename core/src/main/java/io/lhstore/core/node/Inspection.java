@@ -5,7 +5,6 @@ import io.lhstore.core.activity.RecentActivity;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
-import io.lhstore.core.io.KeyText;
 import io.lhstore.core.mend.Mender;
 import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.replica.Machine;
@@ -108,9 +107,8 @@ final class Inspection {
         }
         context.hotRows
                 .majority()
-                .row()
-                .ifPresent(row -> info.getConditionBuilder()
-                        .addWarnings("most of its requests are for the hot row " + KeyText.quoted(row)));
+                .warning()
+                .ifPresent(warning -> info.getConditionBuilder().addWarnings(warning));
         info.setMillis(context.clock.timeOfDay());
         info.setSetBackMillis(context.clock.setBackSince(context.layout.writtenMillis()));
         ClusterJob standby = StandbyPlans.running(context.layout.jobs());

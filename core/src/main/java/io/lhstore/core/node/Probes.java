@@ -148,10 +148,7 @@ final class Probes {
         reportedAt = context.now();
         Surroundings.Segments segments = context.surroundings.segments();
         vitals.setSegments((int) segments.sent()).setResentSegments((int) segments.resent());
-        context.hotRows
-                .majority()
-                .row()
-                .ifPresent(row -> vitals.setHotBucket(context.layout.owner(Keys.hashOfRow(row))));
+        context.hotRows.majority().key().ifPresent(key -> vitals.setHotBucket(context.layout.owner(Keys.hash(key))));
         lags.values().forEach(vitals::addLags);
         lags.clear();
         answered = 0;

@@ -1,6 +1,7 @@
 package io.lhstore.core.runtime;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.KeyText;
 import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Keys;
 import java.util.Optional;
@@ -36,16 +37,22 @@ public record HotRows(RowSample reads, RowSample writes, RowSample conflicts, Ma
         private int samples;
         private int votes;
         private long requests;
-        private byte @Nullable [] winner;
+        private @Nullable ByteString winner;
         private long wonAt;
 
         private Majority(Clock clock) {
             this.clock = clock;
         }
 
-        /** The row that now gets over half of this node's reads and writes, if those are many. */
-        public Optional<byte[]> row() {
+        /** A key of the row that now gets over half of this node's reads and writes, if those are many. */
+        public Optional<ByteString> key() {
             return Optional.ofNullable(clock.now() - wonAt < VALID_MILLIS ? winner : null);
+        }
+
+        /** In the form by which a limited client's answers lose the names that it may not read. */
+        public Optional<String> warning() {
+            return key().map(key -> "most of its requests are for "
+                    + (Keys.isInNamedTable(key) ? "a hot row: " : "the hot ") + KeyText.ofRow(key));
         }
 
         private void vote(ByteString key, int weight) {
@@ -71,7 +78,7 @@ public record HotRows(RowSample reads, RowSample writes, RowSample conflicts, Ma
             if (votes > Math.max(LEAST_SAMPLES, samples / 2)
                     && requests >= LEAST_PER_SECOND * ROUND_MILLIS / 1000
                     && Keys.isValid(key)) {
-                winner = Keys.row(key);
+                winner = ByteString.copyFrom(key.asReadOnlyByteBuffer());
                 wonAt = clock.now();
             }
         }
