@@ -805,3 +805,18 @@ The reader's own changes have had no second one: those to `OldReleaseTest` and `
 
 Another model that wrote none of them also read `MovingInTest`, `LateSweepOrderTest` and `OvertakenSweepTest`, ran them, and agrees. It planted two bugs.
 With a commit's check that accepts a hold which was taken again, one case of `MovingInTest` failed. With `imported_before` set to 0 at an import's end, five of `LateSweepOrderTest` did.
+
+## The reading for 0.8.0
+
+### Tables that are dropped and created again
+
+By a model that had written none of these. It read the changes, and did not run the old forms.
+
+| test | verdict |
+|---|---|
+| `GatewayTest.aSnapshotOfADroppedTableIsNotTakenForOneOfItsSuccessor` | As strict: the same three 410s, with the nodes' words. It no longer shows that the gateway refuses by itself, which mattered beside nodes of 0.7.0. |
+| The independent check's `standby()` | Stricter: it excuses no refusal, and compares timestamps before it reads. Nobody has run this form again. |
+| `Tabling`, `Recorded` | Stricter: every old check stays, and two are new. Seeds with tables draw more dice, and so take another course. |
+| `SeedsTest.theFirstSeedsWithTablesPass` | Stricter: the same seeds, and two more counters. |
+| `TableFaultsTest` | As strict: four helpers and a standby's setup moved to `TableScript` unchanged. |
+| `ReplacedTablesTest`, `SparkTest`, Python's `test_recipes`, `test_restores`, `test_tables` | Cases were only added. |
