@@ -15,6 +15,11 @@ def delete_counts(store, *rows):
     store.transact(lambda tx: [tx.delete(row, "rows") for row in rows])
 
 
+def scan_for(monkeypatch, seconds):
+    for limit in ("_SCAN_SECONDS", "_PROVING_SECONDS"):
+        monkeypatch.setattr("lhstore.aio.recipes._leftovers." + limit, seconds, raising=False)
+
+
 def test_only_an_observer_that_asks_for_recipes_hears_of_a_term(store, row, observer):
     index = Index(store, row)
     store.observers.define(row + "-all", row, with_recipes=True)
@@ -24,6 +29,15 @@ def test_only_an_observer_that_asks_for_recipes_hears_of_a_term(store, row, obse
         assert store.observers.backlog(observer) == 1
     finally:
         store.observers.drop(row + "-all")
+
+
+def test_an_observer_gains_the_recipes_and_keeps_its_notifications(store, row, observer):
+    index = Index(store, row)
+    store.transact(lambda tx: tx.delete("page", row))
+    store.observers.define(observer, row, with_recipes=True)
+    store.observers.define(observer, row)
+    store.transact(lambda tx: index.delete(tx, row + "s"))
+    eventually(lambda: store.observers.backlog(observer) == 2)
 
 
 def test_a_queue_with_items_is_refused_even_if_the_default_would_find_them(store, row):
@@ -37,7 +51,7 @@ def test_a_queue_with_items_is_refused_even_if_the_default_would_find_them(store
 
 
 def test_the_named_groups_of_an_older_releases_index_are_found(store, row, monkeypatch):
-    monkeypatch.setattr("lhstore.aio.recipes._leftovers._SCAN_SECONDS", 120)
+    scan_for(monkeypatch, 120)
     index = Index(store, row, 64).group("site")
     store.transact(lambda tx: [index.put(tx, f"term{i}") for i in range(100)])
     delete_counts(store, row + "#index", row + "#index/copy#index")
@@ -48,7 +62,7 @@ def test_the_named_groups_of_an_older_releases_index_are_found(store, row, monke
 
 
 def test_in_a_store_too_large_to_scan_the_copy_tells_an_old_index_from_a_new_one(store, row, monkeypatch):
-    monkeypatch.setattr("lhstore.aio.recipes._leftovers._SCAN_SECONDS", 0)
+    scan_for(monkeypatch, 0)
     index = Index(store, row, 64).group("site")
     store.transact(lambda tx: index.put(tx, "term"))
     delete_counts(store, row + "#index")
@@ -57,6 +71,17 @@ def test_in_a_store_too_large_to_scan_the_copy_tells_an_old_index_from_a_new_one
             Index(store, row, guess)
     opened = Index(store, row, 64).group("site")
     assert store.transact(lambda tx: opened.get(tx, "term")) == b""
+
+
+def test_in_a_store_too_large_to_scan_an_index_is_not_taken_for_new(store, row, monkeypatch):
+    scan_for(monkeypatch, 0)
+    index = Index(store, row, 2).group("site")
+    store.transact(lambda tx: index.put(tx, "term"))
+    delete_counts(store, row + "#index", row + "#index/copy#index")
+    with pytest.raises(ValueError, match="too large to check that it is new"):
+        Index(store, row)
+    Index(store, row, 2)
+    assert store.transact(lambda tx: Index(store, row).group("site").get(tx, "term")) == b""
 
 
 def test_a_job_folds_what_earlier_ones_have_added_before_it_can_end(cluster, store, row, monkeypatch):

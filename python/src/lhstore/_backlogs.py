@@ -1,6 +1,7 @@
 """What all buckets together have pending for observers."""
 
 import asyncio
+import copy
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -44,6 +45,13 @@ class ObserverStatus:
     failures: list[ObserverFailure]
 
 
+def covers(defined: Message, wanted: Message) -> bool:
+    """Whether it is the wanted observer, which may have come to hear of recipes' keys too."""
+    widened = copy.copy(wanted)
+    widened.with_recipes = True
+    return defined in (wanted, widened)
+
+
 def prefix_of(definition: Message) -> str | None:
     return decode(definition.column_prefix) if definition.HasField("column_prefix") else None
 
@@ -76,7 +84,7 @@ class Survey:
         return cls(sums)
 
     def is_in_force(self, definition: Message) -> bool:
-        ready = [part for part in self._parts if part.definition == definition and not part.searching]
+        ready = [part for part in self._parts if covers(part.definition, definition) and not part.searching]
         return len(ready) == len(self._sums)
 
     def backlog(self, name: str) -> int:

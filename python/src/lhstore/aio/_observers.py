@@ -2,12 +2,12 @@
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any
 
 from lhstore._attempt import Attempt, Attempts
-from lhstore._backlogs import ObserverStatus, Survey, prefix_of, until
+from lhstore._backlogs import ObserverStatus, Survey, covers, prefix_of, until
 from lhstore._encoding import Key, Name, encode, names_of
 from lhstore._errors import LimitError, RefusedError, UnavailableError
 from lhstore._net._cluster import Cluster, failure
@@ -64,7 +64,7 @@ class Observers:
         """From its return on, every write of a column with the prefix notifies it. Without one, only triggers do.
 
         It is notified only of the keys of that `table`, and is dropped with it.
-        The keys of indexes, queues and combiners notify it only `with_recipes`.
+        The keys of indexes, queues and combiners notify it only `with_recipes`, which an existing one can gain.
         To repeat a definition changes nothing, and needs no admin certificate.
         """
         wanted = Request(admin={"define_observer": {"name": checked_name(name)}}).admin.define_observer
@@ -77,14 +77,18 @@ class Observers:
             raise ValueError("with_recipes needs a column prefix, which may be empty")
         if len(wanted.column_prefix) > _PREFIX_BYTES:
             raise LimitError(f"a column prefix has {len(wanted.column_prefix)} bytes, and the limit is {_PREFIX_BYTES}")
+
+        def stands(observers: Iterable[Message]) -> bool:
+            return any(covers(defined, wanted) for defined in observers)
+
         try:
             # Even if it is defined: a drop whose outcome is unknown may still be on its way.
             await self._order(define_observer=wanted)
         except RefusedError:
-            if wanted not in (await self._confirmed()).table.observers.observers:
+            if not stands((await self._confirmed()).table.observers.observers):
                 raise
         await self._await_buckets(
-            lambda defined: wanted in defined,
+            stands,
             lambda survey: survey.is_in_force(wanted),
             f"not every bucket has learned of the observer {name}",
         )

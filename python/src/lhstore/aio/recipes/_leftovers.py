@@ -12,6 +12,8 @@ MOST_ROWS = 1024
 
 #: An index's named groups can be anywhere, and a large store takes hours to pass.
 _SCAN_SECONDS = 2.0
+#: A busy machine must not make a small store look large.
+_PROVING_SECONDS = 15.0
 #: So many, of the rows that there should be, have to fit their number.
 _SAMPLED = 256
 _GROUP_AND_NUMBER = re.compile(rb".*/(0|[1-9]\d{0,3})", re.DOTALL)
@@ -39,16 +41,21 @@ class Leftovers:
 
         await asyncio.gather(*map(sample, range(MOST_ROWS)))
 
-    async def scan(self, attempt: Attempt, groups: bytes) -> None:
-        """Looks for the groups whose rows begin so, for a while."""
+    async def scan(self, attempt: Attempt, groups: bytes, must_prove: bool) -> None:
+        """Looks for the groups whose rows begin so, for a while.
+
+        A caller that `must_prove` goes on only if it is whole, so it takes longer then, and raises what stops it.
+        """
         try:
-            async with asyncio.timeout(_SCAN_SECONDS):
+            async with asyncio.timeout(_PROVING_SECONDS if must_prove else _SCAN_SECONDS):
                 async for row, column, _ in attempt.scan(groups, b"", {}):
                     if (term := _GROUP_AND_NUMBER.fullmatch(row, len(groups))) and int(term[1]) < MOST_ROWS:
                         self._see(int(term[1]), column)
                     if self.any_misplaced:
                         return
-        except (TimeoutError, Error):
+        except (TimeoutError, Error) as failure:
+            if must_prove and isinstance(failure, Error):
+                raise
             self.is_whole = False
 
     def _see(self, row: int, column: bytes) -> None:

@@ -89,12 +89,12 @@ class SpreadOverRows(ABC):
             raise ValueError(f"{self._header} was created with {rows} rows, and that can't be changed")
         disputed = copy not in (0, rows)
         if not stored or disputed:
+            is_guess = disputed or not self._wanted_rows
             items = Leftovers(rows, self._finds)
             await items.sample(attempt, self._stem)
             if self._copy and not items.any_misplaced:
-                await items.scan(attempt, encode(self._header + "/"))
-            may_have_items = items.any or (copy and not items.is_whole)
-            if items.any_misplaced or (not stored and may_have_items and (not self._wanted_rows or disputed)):
+                await items.scan(attempt, encode(self._header + "/"), is_guess)
+            if items.any_misplaced or (is_guess and (not items.is_whole or (not stored and items.any))):
                 raise ValueError(self._advice(stored, copy, items.any))
         self._fitting_rows = rows
         if not stored:
@@ -105,6 +105,11 @@ class SpreadOverRows(ABC):
 
     def _advice(self, stored: int, copy: int, has_items: bool) -> str:
         header = self._header
+        if not has_items and not copy:
+            return (
+                f"{header} has no number of rows, and the store is too large to check that it is new. Open it once with"
+                f" a number: {_DEFAULT_ROWS} suits a new one, and an old one needs the number that it was created with"
+            )
         return (
             f"{header} {'has' if has_items else 'may have'} items, but its number of rows is "
             + (f"wrong. Delete the column `rows` of {header}, and open" if stored else "gone. Open")

@@ -139,6 +139,22 @@ class SparedRecipesTest {
         }
     }
 
+    @Test
+    void anObserverComesToHearOfThemWithoutLosingWhatIsPending() {
+        Observers observers = store.observers();
+        observers.define("gone", "");
+        observers.drop("gone");
+        observers.define("mirror", "content");
+        commit(tx -> tx.delete(PAGE));
+
+        observers.defineWithRecipes("mirror", "content");
+        observers.define("mirror", "content");
+        commit(tx -> words.delete(tx, "contents"));
+
+        await().until(() -> observers.backlog("mirror") == 2);
+        assertThat(observers.definitions()).singleElement().matches(Observers.Definition::withRecipes);
+    }
+
     private LocalCluster up(String name) {
         return LocalCluster.at(folder.resolve(name))
                 .up(LocalCluster.Options.forTests().nodes(1).replicas(1).buckets(4));

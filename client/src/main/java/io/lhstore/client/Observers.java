@@ -55,7 +55,10 @@ public interface Observers {
     /** Defines an observer that only triggers notify, with keys of that table. */
     void define(String name, Table table);
 
-    /** As {@link #define(String, byte[])}, but the keys of indexes, queues and combiners notify it too. */
+    /**
+     * As {@link #define(String, byte[])}, but the keys of indexes, queues and combiners notify it too. If it was defined
+     * without them, it keeps its notifications. Only a drop undoes that.
+     */
     void defineWithRecipes(String name, byte[] columnPrefix);
 
     /** As {@link #defineWithRecipes(String, byte[])}, from UTF-8. */

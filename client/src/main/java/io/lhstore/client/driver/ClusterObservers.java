@@ -20,6 +20,7 @@ import io.lhstore.client.engine.observe.Headcount;
 import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.ObserverDefinitions;
 import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Deletions;
@@ -129,17 +130,22 @@ public final class ClusterObservers implements Observers {
     private void define(ObserverDefinition wanted) {
         AdminRequest order = AdminRequest.newBuilder().setDefineObserver(wanted).build();
         Predicate<List<BucketBacklog>> known = survey -> parts(survey, wanted.getName())
-                        .filter(part -> part.getDefinition().equals(wanted) && !part.getSearching())
+                        .filter(part ->
+                                ObserverDefinitions.covers(part.getDefinition(), wanted) && !part.getSearching())
                         .count()
                 == survey.size();
         String complaint = "not every bucket has learned of the observer " + wanted.getName();
         try {
             // Even if it is defined: a drop whose outcome is unknown may still be on its way.
-            change(order, defined -> defined.contains(wanted), known, complaint);
+            change(
+                    order,
+                    defined -> defined.stream().anyMatch(one -> ObserverDefinitions.covers(one, wanted)),
+                    known,
+                    complaint);
         } catch (RefusedException e) {
             // To repeat a definition takes no admin certificate.
             ObserverSet defined = confirmed();
-            if (!defined.getObserversList().contains(wanted)) {
+            if (!ObserverDefinitions.isIn(defined, wanted)) {
                 throw e;
             }
             await(driver.timeoutMillis(), complaint, () -> allFollow(defined, known));

@@ -29,7 +29,8 @@ public final class Index {
     /**
      * Opens the index, and creates it with 16 rows if it is new. Its rows begin with the name and {@code #index}.
      *
-     * @throws IllegalArgumentException if it has terms, but its number of rows is gone
+     * @throws IllegalArgumentException if it has no number of rows, and has terms or may have: in a store that takes over
+     *     15 s to scan, create it with a number
      */
     public Index(Store store, String name) {
         this(store, name, OptionalInt.empty());

@@ -22,6 +22,9 @@ final class Leftovers {
     /** An index's named groups can be anywhere, and a large store takes hours to pass. */
     private static final int SCAN_MILLIS = 2000;
 
+    /** A busy machine must not make a small store look large. */
+    private static final int PROVING_MILLIS = 15_000;
+
     /** So many, of the rows that there should be, have to fit their number. */
     private static final int SAMPLED = 256;
 
@@ -36,28 +39,30 @@ final class Leftovers {
         this.rows = rows;
     }
 
-    static Leftovers search(Store store, Snapshot snapshot, Spread spread, int rows) {
+    /** @param mustProve the caller will refuse to go on unless it is whole, so it takes longer, and throws what stops it */
+    static Leftovers search(Store store, Snapshot snapshot, Spread spread, int rows, boolean mustProve) {
         Leftovers found = new Leftovers(spread, rows);
         Columns sample = Columns.all().limit(Math.max(1, SAMPLED / rows)).oneOf(RowCounts.MOST);
         List<Stream<Entry>> samples = IntStream.range(0, RowCounts.MOST)
                 .mapToObj(row -> snapshot.list(spread.stem() + row, sample))
                 .toList();
         if (samples.stream().allMatch(row -> row.allMatch(found::fits)) && spread.isIndex()) {
-            found.whole = found.scan(store, snapshot.timestamp());
+            found.whole = found.scan(store, snapshot.timestamp(), mustProve);
         }
         return found;
     }
 
     /** Says whether it has come to its end in time. To close its snapshot ends the scan. */
-    private boolean scan(Store store, long timestamp) {
+    private boolean scan(Store store, long timestamp, boolean mustProve) {
+        int millis = mustProve ? PROVING_MILLIS : SCAN_MILLIS;
         try (Snapshot same = store.snapshotAt(timestamp)) {
             Scan groups = Scan.all().rowPrefix(spread.header() + "/");
             CompletableFuture<Boolean> ended = Threads.supply(
-                    () -> same.scan(groups).filter(Leftovers::isTerm).allMatch(this::fits), SCAN_MILLIS);
-            Threads.expire(ended, SCAN_MILLIS);
+                    () -> same.scan(groups).filter(Leftovers::isTerm).allMatch(this::fits), millis);
+            Threads.expire(ended, millis);
             return ended.join();
         } catch (CompletionException e) {
-            if (e.getCause() instanceof StoreException) {
+            if (e.getCause() instanceof StoreException && !mustProve) {
                 return false;
             }
             throw Threads.forCaller(e.getCause() == null ? e : e.getCause());

@@ -65,9 +65,9 @@ final class RowCount {
         }
         boolean disputed = copy.orElse(rows) != rows;
         if (stored.isEmpty() || disputed) {
-            Leftovers items = Leftovers.search(store, tx, spread, rows);
-            boolean mayHaveItems = items.any() || (copy.isPresent() && !items.isWhole());
-            if (items.anyMisplaced() || (stored.isEmpty() && mayHaveItems && (wanted.isEmpty() || disputed))) {
+            boolean isGuess = wanted.isEmpty() || disputed;
+            Leftovers items = Leftovers.search(store, tx, spread, rows, isGuess);
+            if (items.anyMisplaced() || (isGuess && (!items.isWhole() || (stored.isEmpty() && items.any())))) {
                 throw new IllegalArgumentException(advice(spread, stored.isPresent(), copy, items.any()));
             }
         }
@@ -82,6 +82,11 @@ final class RowCount {
 
     private static String advice(Spread spread, boolean isStored, Optional<Integer> copy, boolean hasItems) {
         String header = spread.header();
+        if (!hasItems && copy.isEmpty()) {
+            return header + " has no number of rows, and the store is too large to check that it is new."
+                    + " Open it once with a number: " + DEFAULT
+                    + " suits a new one, and an old one needs the number that it was created with";
+        }
         return header + (hasItems ? " has" : " may have") + " items, but its number of rows is "
                 + (isStored ? "wrong. Delete the column `rows` of " + header + ", and open" : "gone. Open")
                 + " it once with the number that it was created with"

@@ -7,6 +7,7 @@ import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.ObserverDefinitions;
 import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecipeKeys;
@@ -380,7 +381,8 @@ public final class Pending implements BucketListener {
                             shelf.dropped(observer, older.getBirthsOrDefault(observer.getName(), 0), pages));
             newer.getObserversList().stream()
                     .filter(observer -> !kept.contains(observer.getName())
-                            || !older.getObserversList().contains(observer))
+                            || !(older.getObserversList().contains(observer)
+                                    || ObserverDefinitions.widensOneOf(older, observer)))
                     .forEach(shelf::defined);
         }
         if (watcher != null) {
@@ -466,7 +468,7 @@ public final class Pending implements BucketListener {
                 && Keys.table(key) == observer.getTable().getId()
                 && Keys.columnStartsWith(key, observer.getColumnPrefix())
                 && !(shelf.isInUse() && KeyKind.of(key) == KeyKind.STAND_IN)
-                && !(observers.getSparesRecipes() && !observer.getWithRecipes() && RecipeKeys.includes(key));
+                && !(RecipeKeys.includes(key) && ObserverDefinitions.sparesRecipes(observers, observer));
     }
 
     /** Nothing leaves the memory here: the leader may have let a run take its lock, further on in the log. */

@@ -27,6 +27,7 @@ import io.lhstore.core.oracle.Pins;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.ObserverDefinitions;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
@@ -201,7 +202,7 @@ public final class Controller {
     }
 
     boolean isDefined(ObserverDefinition observer) {
-        return catalog.observers().getObserversList().contains(observer);
+        return ObserverDefinitions.isIn(catalog.observers(), observer);
     }
 
     /** Whether the last call of {@link #nextChange} gave all that had been ordered. It does so only now and then. */

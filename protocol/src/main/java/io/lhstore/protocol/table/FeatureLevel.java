@@ -55,6 +55,9 @@ public final class FeatureLevel {
     /** From here on, all nodes read in a table's own entry whether it had a namesake. */
     public static final int NAMESAKES = 8;
 
+    /** From here on, an observer can come to hear of recipes' keys without a drop, and those of 0.6.0 go on hearing. */
+    public static final int WIDER_OBSERVERS = 8;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

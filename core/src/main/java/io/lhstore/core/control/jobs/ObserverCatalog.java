@@ -1,6 +1,7 @@
 package io.lhstore.core.control.jobs;
 
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.ObserverDefinitions;
 import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -29,7 +30,7 @@ public final class ObserverCatalog {
         return observers;
     }
 
-    /** Has the observers that an older release defined spare the recipes' keys, once every replica can. */
+    /** Has later observers than those of 0.6.0 spare the recipes' keys, once every replica can tell them apart. */
     public void followLevel() {
         if (observers.getObserversCount() > 0 && !observers.getSparesRecipes() && canSpareRecipes()) {
             observers = next().build();
@@ -75,11 +76,16 @@ public final class ObserverCatalog {
     }
 
     private boolean canSpareRecipes() {
-        return layout.featureLevel() >= RecipeKeys.LEVEL;
+        return observers.getSparesRecipes()
+                || layout.featureLevel()
+                        >= (observers.getObserversCount() == 0 ? RecipeKeys.LEVEL : FeatureLevel.WIDER_OBSERVERS);
     }
 
     /** Returns the objection, if there is one. */
     public @Nullable String define(ObserverDefinition wanted) {
+        if (ObserverDefinitions.widensOneOf(observers, wanted)) {
+            return widen(wanted);
+        }
         String objection = objection(wanted);
         if (objection == null && !has(wanted.getName())) {
             ObserverSet.Builder next = next().addObservers(wanted);
@@ -87,6 +93,18 @@ public final class ObserverCatalog {
             observers = next.build();
         }
         return objection;
+    }
+
+    /** It keeps its birth, and so its notifications. */
+    private @Nullable String widen(ObserverDefinition wanted) {
+        if (!FeatureLevel.isSupportedByAll(FeatureLevel.WIDER_OBSERVERS, layout)) {
+            return FeatureLevel.advice(FeatureLevel.WIDER_OBSERVERS);
+        }
+        observers = next().clearObservers()
+                .addAllObservers(without(wanted.getName()))
+                .addObservers(wanted)
+                .build();
+        return null;
     }
 
     /** For one that has just been defined. */
@@ -101,7 +119,7 @@ public final class ObserverCatalog {
     @Nullable
     String objection(ObserverDefinition wanted) {
         if (has(wanted.getName())) {
-            return observers.getObserversList().contains(wanted)
+            return ObserverDefinitions.isIn(observers, wanted)
                     ? null
                     : "the observer " + wanted.getName()
                             + " is defined for other columns or another table: drop it first";
@@ -123,8 +141,13 @@ public final class ObserverCatalog {
         observers = observers.toBuilder().setLastDrop(observers.getVersion()).build();
         List<ObserverDefinition> rest = without(name);
         if (rest.size() < observers.getObserversCount()) {
-            observers = next().clearObservers()
+            ObserverSet.Builder next = next();
+            List<String> unspared = new ArrayList<>(next.getUnsparedList());
+            unspared.remove(name);
+            observers = next.clearObservers()
                     .addAllObservers(rest)
+                    .clearUnspared()
+                    .addAllUnspared(unspared)
                     .removeBirths(name)
                     .removeSince(name)
                     .build();
@@ -138,6 +161,11 @@ public final class ObserverCatalog {
     }
 
     private ObserverSet.Builder next() {
-        return observers.toBuilder().setVersion(observers.getVersion() + 1).setSparesRecipes(canSpareRecipes());
+        ObserverSet.Builder next = observers.toBuilder().setVersion(observers.getVersion() + 1);
+        if (!observers.getSparesRecipes() && canSpareRecipes()) {
+            observers.getObserversList().forEach(older -> next.addUnspared(older.getName()));
+            next.setSparesRecipes(true);
+        }
+        return next;
     }
 }

@@ -1,5 +1,6 @@
 package io.lhstore.core.control.jobs;
 
+import static io.lhstore.protocol.ObserverDefinitions.sparesRecipes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.table.Layout;
@@ -9,21 +10,30 @@ import org.junit.jupiter.api.Test;
 
 class ObserverCatalogTest {
     @Test
-    void anOlderReleasesObserversSpareRecipesInANewVersionOnceTheLevelHasRisen() {
+    void anOlderReleasesObserverGoesOnHearingOfRecipesUntilItIsDropped() {
         Layout layout = new Layout();
         layout.apply(Table.newBuilder().setVersion(1).setFeatureLevel(6).build());
         ObserverCatalog catalog = new ObserverCatalog(layout);
-        catalog.define(ObserverDefinition.newBuilder().setName("old").build());
-        catalog.followLevel();
-        assertThat(catalog.observers().getSparesRecipes()).isFalse();
+        ObserverDefinition old = ObserverDefinition.newBuilder().setName("old").build();
+        ObserverDefinition young =
+                ObserverDefinition.newBuilder().setName("new").build();
+        catalog.define(old);
 
-        layout.apply(
-                layout.since(1).toBuilder().setVersion(2).setFeatureLevel(7).build());
-        catalog.followLevel();
-        catalog.followLevel();
+        for (int level = 6; level <= 8; level++) {
+            layout.apply(
+                    Table.newBuilder().setVersion(level).setFeatureLevel(level).build());
+            catalog.followLevel();
+            catalog.followLevel();
+            assertThat(sparesRecipes(catalog.observers(), old)).isFalse();
+            assertThat(catalog.observers().getVersion()).isEqualTo(level < 8 ? 1 : 2);
+        }
+        catalog.define(young);
+        assertThat(sparesRecipes(catalog.observers(), young)).isTrue();
+        assertThat(catalog.observers().getObserversList()).containsExactly(old, young);
 
-        assertThat(catalog.observers().getSparesRecipes()).isTrue();
-        assertThat(catalog.observers().getVersion()).isEqualTo(2);
+        catalog.drop("old");
+        catalog.define(old);
+        assertThat(sparesRecipes(catalog.observers(), old)).isTrue();
     }
 
     @Test
