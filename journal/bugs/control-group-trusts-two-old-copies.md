@@ -15,6 +15,8 @@ The exit follows from that, by reading. A follower takes an append at or below i
 
 **Fix.** The control group and the oracle need [three proven votes or all five](../old-minority.md), and their fifth voter shares a vote on its way in and out. A lost one that nobody can replace is left out. The exit's message names the likely cause.
 
+On real processes, the first case now waits. Once the fifth node is started, it catches both copies and does not exit, and the `node trust --all` that `status` names brings back all 200 new values.
+
 **Tests.** `OldMinorityTest`, and the simulator's seeds from 4500000000000. The planted bugs are `control-group-trusts-four`, which 15 of the first 16 seeds catch, and `fifth-vote-changes-at-once`.
 
 **Cost.** With one of the five emptied, or down and not yet given up, two that restart together stop the cluster until the fifth is back, or an operator runs `node trust --all`. A change between four and five voters takes one more entry.
