@@ -820,3 +820,15 @@ By a model that had written none of these. It read the changes, and did not run 
 | `SeedsTest.theFirstSeedsWithTablesPass` | Stricter: the same seeds, and two more counters. |
 | `TableFaultsTest` | As strict: four helpers and a standby's setup moved to `TableScript` unchanged. |
 | `ReplacedTablesTest`, `SparkTest`, Python's `test_recipes`, `test_restores`, `test_tables` | Cases were only added. |
+
+### Feeds, `commitOnce` and the gateway
+
+By a model that had written none of these. Its own changes have had no second reading.
+
+| test | verdict |
+|---|---|
+| `test_feeds.py`, the paused reader | **It was weaker than it had to be:** it let any key with the old value come again, however often. The exact list is back for a reader that has renewed its lease. Before that, the cluster does not know the batch's snapshot, so the other key may come once. |
+| `test_feeds.py`, the cancelled close | As strict. It sends the very request that `skip_to` used to, and asserts the same. The old form relied on a bug, that a reader undid a skip. |
+| `FeedFaultsTest.anOlderClientLeavesAWayBackForAReaderThatIsUnderWay` | As strict: only renamed. |
+| `GatewayTest`, a bad escape in a path | As strict. It needs the new `Content-Length`, or its 400 would be for the lack of that. |
+| `GatewayRightsTest` | As strict: a helper is no longer private. |
