@@ -7,6 +7,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.Holds.Hold;
+import io.lhstore.protocol.table.Doubts;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -128,7 +129,7 @@ final class BackupHolds {
     }
 
     static String snapshotName(long backup) {
-        return "backup-" + HexFormat.of().toHexDigits(backup);
+        return Doubts.BACKUP_HOLD + HexFormat.of().toHexDigits(backup);
     }
 
     private String sinceName() {

@@ -16,6 +16,11 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import io.lhstore.client.recipes.Combiner;
+import io.lhstore.client.testing.Crashes;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -27,6 +32,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -38,6 +44,7 @@ import picocli.CommandLine;
 /** Three real nodes. If two lose their disks, every bucket, the control group and the oracle lose a majority. */
 class RecoverCommandTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final String TORN = "\"cause\":\"torn\"";
 
     @TempDir
     Path folder;
@@ -197,7 +204,8 @@ class RecoverCommandTest {
         cli.run("doubts", "keep", listed.getFirst()).fails(1, "not in doubt");
         cli.run("doubts", "apply", listed.getLast()).fails(2, "no undecided write");
         cli.run("doubts", "keep").fails(2, "--all");
-        assertThat(cli.run("doubts").out()).hasLineCount(listed.size() - 1);
+        assertThat(cli.run("doubts").out().lines().filter(line -> line.contains(TORN)))
+                .hasSize(listed.size() - 1);
         cli.run("doubts", "keep", "--all").ok();
         assertThat(cli.run("scan", "--row-prefix", "half").ok().lines().map(line -> line.split("\t", -1)[0]))
                 .hasSizeBetween(101, 399)
@@ -218,7 +226,8 @@ class RecoverCommandTest {
 
         List<String> listed = rowsInDoubt(cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
                 .ok());
-        cli.run("doubts", "delete", "--all").ok();
+        assertThat(cli.run("doubts", "delete", "--all").ok()).contains("others are still in doubt");
+        cli.run("doubts", "keep", "--all").ok();
 
         String left = cli.run("scan").ok();
         assertThat(rows)
@@ -227,11 +236,50 @@ class RecoverCommandTest {
                 .containsExactlyInAnyOrderElementsOf(listed);
     }
 
-    /** From the file that the report names. */
+    @Test
+    void anAppliedAdditionIsFolded() throws IOException {
+        startEmpty(1);
+        Key sum = Key.of("page", "count");
+        try (var store = cluster.builder().timeout(PATIENCE).connect()) {
+            String name = firstLedBy(store, 2, i -> "combiner:sums" + i + ":0").split(":", -1)[1];
+            Combiner sums = new Combiner(store, name, 1);
+            sums.define();
+            cli.run("backup", "saved").ok();
+            Transaction tx = store.begin();
+            // The shortest key is the primary.
+            tx.put(Key.of(firstLedBy(store, 3, i -> "log" + i)), new byte[1]);
+            sums.add(tx, sum, 5);
+            Crashes.dieAt(tx, Crashes.Stage.PRIMARY_COMMITTED);
+            empty(3);
+            assertThat(cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
+                            .ok())
+                    .contains("1 undecided");
+            cli.run("doubts", "apply", "--all").ok();
+            cli.run("doubts", "keep", "--all").ok();
+
+            try (var _ = sums.run(1)) {
+                store.observers().awaitIdle(PATIENCE);
+            }
+            try (Snapshot now = store.snapshot()) {
+                assertThat(sums.get(now, sum)).isEqualTo(5);
+            }
+        }
+    }
+
+    private static String firstLedBy(Store store, int node, IntFunction<String> rows) {
+        return IntStream.range(0, 1000)
+                .mapToObj(rows)
+                .filter(row -> store.admin().locate(Keys.utf8(row)).leader() == node)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The torn ones, from the file that the report names. */
     private List<String> rowsInDoubt(String report) throws IOException {
         assertThat(report).contains("keys in doubt");
         Path list = folder.resolve(report.replaceFirst("(?s).* (doubts-\\w+\\.jsonl) .*", "$1"));
         return Files.readAllLines(list).stream()
+                .filter(line -> line.contains(TORN))
                 .map(line -> line.split("\"", -1)[3])
                 .toList();
     }

@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A <em>footprint</em> says where else a transaction has written. Each of its locks and versions has it, so that any one of
@@ -97,6 +99,32 @@ public final class Footprints {
         return keysIn(footprint, range) != 0;
     }
 
+    /** The parts of the range in which the transaction may have written, if it has written several rows. */
+    public static List<Range> within(ByteString footprint, Range range) {
+        Stream<Range> parts;
+        if (footprint.size() == MAP_BYTES) {
+            parts = BitSet.valueOf(footprint.toByteArray()).stream().mapToObj(bit -> part(bit, MAP_SHIFT));
+        } else if (footprint.size() % ROW_BYTES != 0) {
+            parts = Stream.of(Range.ALL);
+        } else {
+            parts = IntStream.range(0, footprint.size() / ROW_BYTES)
+                    .mapToObj(row -> part(entry(footprint, row * ROW_BYTES) >>> COUNT_BITS, ROW_SHIFT));
+        }
+        return parts.filter(range::overlaps).map(part -> part.within(range)).toList();
+    }
+
+    private static Range part(long prefix, int shift) {
+        return new Range(prefix << shift, ((prefix + 1) << shift) - 1);
+    }
+
+    private static int entry(ByteString footprint, int at) {
+        int entry = 0;
+        for (int i = 0; i < ROW_BYTES; i++) {
+            entry = (entry << Byte.SIZE) | Byte.toUnsignedInt(footprint.byteAt(at + i));
+        }
+        return entry;
+    }
+
     /** How many keys it has written there at most, if it has written several rows. */
     public static int keysIn(ByteString footprint, Range range) {
         if (footprint.size() == MAP_BYTES) {
@@ -107,10 +135,7 @@ public final class Footprints {
         }
         int keys = 0;
         for (int at = 0; at < footprint.size(); at += ROW_BYTES) {
-            int entry = 0;
-            for (int i = 0; i < ROW_BYTES; i++) {
-                entry = (entry << Byte.SIZE) | Byte.toUnsignedInt(footprint.byteAt(at + i));
-            }
+            int entry = entry(footprint, at);
             int row = entry >>> COUNT_BITS;
             if (row >= range.first() >>> ROW_SHIFT && row <= range.last() >>> ROW_SHIFT) {
                 if ((entry & MOST_COUNTED) == 0) {

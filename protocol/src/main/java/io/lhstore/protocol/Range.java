@@ -16,6 +16,11 @@ public record Range(long first, long last) {
         return Long.compareUnsigned(first, position) <= 0 && Long.compareUnsigned(position, last) <= 0;
     }
 
+    /** The part that is in the other too, which must overlap it. */
+    public Range within(Range other) {
+        return new Range(contains(other.first) ? other.first : first, contains(other.last) ? other.last : last);
+    }
+
     public boolean overlaps(Range other) {
         return contains(other.first) || other.contains(first);
     }

@@ -24,6 +24,8 @@ import java.util.stream.Collectors;
 
 /** Writes all keys that are in doubt as JSON Lines, and counts them. */
 final class DoubtList {
+    private static final int MOST_RANGES_NAMED = 4;
+
     private final Map<KeyInDoubt.Cause, Long> counts = new EnumMap<>(KeyInDoubt.Cause.class);
     private final List<Range> ranges = new ArrayList<>();
 
@@ -83,9 +85,11 @@ final class DoubtList {
                 .map(count -> "%,d %s"
                         .formatted(count.getValue(), count.getKey().name().toLowerCase(Locale.ROOT)))
                 .collect(Collectors.joining(", "));
-        String absent = ranges.stream()
-                .map(range -> ", and all absent keys of the hash range " + RecoveryReports.text(range))
-                .collect(Collectors.joining());
+        String absent = ranges.size() > MOST_RANGES_NAMED
+                ? ", and all absent keys of %,d hash ranges".formatted(ranges.size())
+                : ranges.stream()
+                        .map(range -> ", and all absent keys of the hash range " + RecoveryReports.text(range))
+                        .collect(Collectors.joining());
         return "keys in doubt: %s%s. Reads refuse them until they are written, or settled with `lhstore doubts`"
                 .formatted(causes.isEmpty() ? "none with a value" : causes, absent);
     }

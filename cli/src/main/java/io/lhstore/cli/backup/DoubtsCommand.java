@@ -60,7 +60,10 @@ public final class DoubtsCommand implements Callable<Integer> {
     @Parameters(index = "2", arity = "0..1", paramLabel = "COLUMN", description = "Its column. Default: empty.")
     String column = "";
 
-    @Option(names = "--all", description = "Settle all keys in that way. For apply, all undecided ones.")
+    @Option(
+            names = "--all",
+            description =
+                    "Settle all keys in that way. For apply, all undecided ones. For delete, stale ones only with --cause stale.")
     boolean all;
 
     @Option(
@@ -120,7 +123,7 @@ public final class DoubtsCommand implements Callable<Integer> {
                 doubts.list(
                         now.timestamp(),
                         key -> take(key, wanted, write),
-                        _ -> leavesAny |= wanted != null && wanted != KeyInDoubt.Cause.STALE);
+                        _ -> leavesAny |= wanted != KeyInDoubt.Cause.STALE);
             }
             write.run();
             System.out.printf("%,d keys were settled%n", settled);
@@ -135,7 +138,8 @@ public final class DoubtsCommand implements Callable<Integer> {
     }
 
     private void take(KeyInDoubt key, KeyInDoubt.@Nullable Cause wanted, Runnable write) {
-        if (wanted != null && key.cause() != wanted) {
+        // Most stale keys are sound, and only lie beside one that is not.
+        if (wanted == null ? key.cause() == KeyInDoubt.Cause.STALE : key.cause() != wanted) {
             leavesAny = true;
             return;
         }

@@ -9,6 +9,7 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.ClusterView;
 import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -110,6 +111,11 @@ public final class DoubtfulKeys {
             case APPLY -> doubt.undecidedWrite();
         };
         value.ifPresentOrElse(bytes -> transaction.put(key, bytes), () -> transaction.delete(key));
+        String combiner = CombinerQueues.ownerOf(key.encoded());
+        if (combiner != null && value.isPresent()) {
+            // The trigger that came with these additions was rolled back.
+            transaction.trigger(combiner, Key.of(key.row()));
+        }
         return true;
     }
 

@@ -16,7 +16,7 @@ public final class KeyInDoubt {
         UNDECIDED,
         /** A sweep may have deleted it. */
         REVIVED,
-        /** Its whole hash range may lack writes. */
+        /** It is one of many, in a hash range or from a backup, of which any may be wrong. */
         STALE
     }
 
@@ -35,7 +35,7 @@ public final class KeyInDoubt {
             case TORN -> Cause.TORN;
             case UNDECIDED -> Cause.UNDECIDED;
             case REVIVED -> Cause.REVIVED;
-            case STALE, UNRECOGNIZED -> Cause.STALE;
+            case STALE, LOADED, UNRECOGNIZED -> Cause.STALE;
         };
     }
 

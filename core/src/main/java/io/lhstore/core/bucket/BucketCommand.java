@@ -75,6 +75,9 @@ public sealed interface BucketCommand {
 
     record Park(ParkOrder order) implements BucketCommand {}
 
+    /** A recovery can't tell whether that run has committed. */
+    record UndecidedRun(ByteString notice, long start) implements BucketCommand {}
+
     /** That sweep is over. */
     record Swept(long job) implements BucketCommand {}
 
@@ -124,6 +127,7 @@ public sealed interface BucketCommand {
                                 .getNoticesList());
             case SHELVE -> new Shelve(Messages.parse(ShelfOrder.parser(), command.getValue()));
             case PARK -> new Park(Messages.parse(ParkOrder.parser(), command.getValue()));
+            case UNDECIDED_RUN -> new UndecidedRun(command.getKey(), command.getStart());
             case SWEPT -> new Swept(command.getLock());
             case DOUBTS -> new Doubts(Messages.parseCopy(DoubtState.parser(), command.getValue()));
             case UNRECOGNIZED ->
@@ -200,6 +204,8 @@ public sealed interface BucketCommand {
                 of(Kind.SPILL).setValue(list(notices)).build();
             case Park(ParkOrder order) ->
                 of(Kind.PARK).setValue(order.toByteString()).build();
+            case UndecidedRun(ByteString notice, long start) ->
+                of(Kind.UNDECIDED_RUN).setKey(notice).setStart(start).build();
             case Shelve(ShelfOrder order) ->
                 of(Kind.SHELVE).setValue(order.toByteString()).build();
             case Queues(String observer, long version, long timestamp, List<ByteString> notices) ->

@@ -28,11 +28,17 @@ public final class BucketDoubts {
 
     /** A lock's mark as it is logged and saved. Locks may take half the heap, so their keys and values must not be copied. */
     public static DoubtMark referring(DoubtMark mark, HeldLock lock) {
-        return mark.toBuilder().clearKey().clearWrite().setLock(lock.number()).build();
+        return mark.toBuilder()
+                .clearKey()
+                .clearWrite()
+                .clearFootprint()
+                .setLock(lock.number())
+                .build();
     }
 
     private static DoubtMark filled(DoubtMark reference, HeldLock lock) {
-        DoubtMark.Builder mark = reference.toBuilder().clearLock().setKey(lock.key());
+        DoubtMark.Builder mark =
+                reference.toBuilder().clearLock().setKey(lock.key()).setFootprint(lock.footprint());
         return (lock.value() != null ? mark.setWrite(lock.value()) : mark).build();
     }
 
@@ -52,6 +58,12 @@ public final class BucketDoubts {
 
     public boolean isEmpty() {
         return rules.isEmpty() && marks.isEmpty();
+    }
+
+    /** Whether the key has an undecided write, and no later one. */
+    public boolean keepsWriteAside(ByteString key) {
+        DoubtMark mark = marks.get(key);
+        return mark != null && mark.getCause() == Doubt.Cause.UNDECIDED && !isWrittenSince(mark);
     }
 
     /** Whether that mark would change anything. */
@@ -103,7 +115,7 @@ public final class BucketDoubts {
         DoubtMark mark = marks.isEmpty() ? null : marks.get(key);
         if (mark != null && (mark.getCause() != Doubt.Cause.UNDECIDED || !isWrittenSince(mark))) {
             DoubtMark.Builder written = mark.toBuilder().setWrittenStart(start).setWrittenCommit(commit);
-            marks.put(key, (start >= mark.getTransaction() ? written.clearWrite() : written).build());
+            marks.put(mark.getKey(), (start >= mark.getTransaction() ? written.clearWrite() : written).build());
         }
     }
 

@@ -78,6 +78,9 @@ public final class Pending implements BucketListener {
     /** The notices that a run has locked. */
     private final Set<ByteString> locked = new HashSet<>();
 
+    /** By notice, the starts of the runs that a recovery could not decide, until they are parked. */
+    private final Map<ByteString, Long> undecided = new LinkedHashMap<>(0);
+
     private final Map<String, Long> runs;
     private final Set<String> searched;
     private final Set<Long> loaded;
@@ -97,6 +100,7 @@ public final class Pending implements BucketListener {
         loaded = new TreeSet<>(state.getLoadedList());
         ledgerPages = state.getLedgerPages();
         parkBelow = state.getParkBelow();
+        state.getUndecidedList().forEach(run -> parkUnlessRun(run.getNotice(), run.getLast()));
         state.getNotificationsList().forEach(saved -> add(new Notification(saved)));
     }
 
@@ -130,12 +134,30 @@ public final class Pending implements BucketListener {
 
     /** Whether some notifications may be repeats that are yet to be {@link Parked}. No run begins meanwhile. */
     public boolean isParking() {
-        return parkBelow != 0;
+        return parkBelow != 0 || !undecided.isEmpty();
+    }
+
+    public boolean hasUndecidedRun(ByteString notice) {
+        return undecided.containsKey(notice);
+    }
+
+    /** If the run commits after all, it leaves no notification that is so old. */
+    void parkUnlessRun(ByteString notice, long start) {
+        undecided.put(ByteString.copyFrom(notice.asReadOnlyByteBuffer()), start);
+    }
+
+    private List<PendingState.Notification> savedUndecided() {
+        return undecided.entrySet().stream()
+                .map(run -> PendingState.Notification.newBuilder()
+                        .setNotice(run.getKey())
+                        .setLast(run.getValue())
+                        .build())
+                .toList();
     }
 
     /** Whether a notification with that last change is one. A combiner's is not: its queue says what is left to do. */
     public boolean isToBeParked(ByteString notice, long last) {
-        return last < parkBelow
+        return last < Math.max(parkBelow, undecided.getOrDefault(notice, 0L))
                 && KeyKind.of(notice) == KeyKind.NOTICE
                 && isDefined(Parked.nameFor(Notices.observer(notice)))
                 && !CombinerQueues.isForQueue(notice);
@@ -282,6 +304,7 @@ public final class Pending implements BucketListener {
         }
         if (order.getLast()) {
             parkBelow = 0;
+            undecided.clear();
             shelf.recount();
         }
         if (watcher != null) {
@@ -433,6 +456,7 @@ public final class Pending implements BucketListener {
                 .addAllSearched(searched)
                 .addAllLoaded(loaded)
                 .setParkBelow(parkBelow)
+                .addAllUndecided(savedUndecided())
                 .setShelf(shelf.splitOff());
         removeAll(notification -> !kept.contains(Keys.position(notification.notice())))
                 .forEach(moved -> child.addNotifications(moved.save()));
@@ -447,6 +471,7 @@ public final class Pending implements BucketListener {
                 .addAllLoaded(loaded)
                 .setLedgerPages(ledgerPages)
                 .setParkBelow(parkBelow)
+                .addAllUndecided(savedUndecided())
                 .setShelf(shelf.save());
         byNotice.values().forEach(notification -> state.addNotifications(notification.save()));
         return state.build();

@@ -83,7 +83,7 @@ final class DoubtReview {
     }
 
     TornKeys newSearch(Bucket bucket) {
-        return new TornKeys(rules(), bucket.locks().map(HeldLock::key).collect(toSet()));
+        return new TornKeys(rules(), bucket.locks().map(HeldLock::key).collect(toSet()), findings.lostHalves);
     }
 
     /** Does nothing unless the leader and the range are still those that were read. */
@@ -98,6 +98,10 @@ final class DoubtReview {
         DoubtState.Builder change = DoubtState.newBuilder();
         int bytes = 0;
         for (DoubtMark mark : torn.marks()) {
+            if (bucket.doubts().keepsWriteAside(mark.getKey())) {
+                // A key has one mark, and only a write that has not read it ends this one.
+                continue;
+            }
             if (bytes > batchBytes) {
                 service.propose(new BucketCommand.Doubts(change.build()));
                 change.clear();
@@ -108,6 +112,13 @@ final class DoubtReview {
         }
         service.propose(new BucketCommand.Doubts(
                 change.setTableVersion(layout.version()).build()));
+        List<Doubt> rules = rules();
+        for (DoubtMark mark : check.marks().values()) {
+            long commit = check.latestCommit(mark, Long.MAX_VALUE);
+            if (commit != 0) {
+                findings.lostHalves.add(rules, mark.getTransaction(), commit, mark.getFootprint());
+            }
+        }
         boolean marked = check.marks().values().stream().anyMatch(mark -> awaitsReview(mark, check));
         proposed.put(
                 bucket.number(), new Proposed(service, bucket.range(), layout.version(), marked || torn.foundNew()));
@@ -121,8 +132,8 @@ final class DoubtReview {
 
     /** Drops what no snapshot is refused for any more. */
     static void tidy(Bucket bucket, BucketService service, Layout layout, int batchBytes) {
-        DoubtCheck check = DoubtCheck.of(bucket, layout);
-        long settled = layout.recovery().getDoubtsSettled();
+        DoubtCheck check = DoubtCheck.of(bucket, layout, layout.safePoint());
+        long settled = Doubts.settledAt(layout.recovery(), layout.safePoint());
         DoubtState.Builder change = DoubtState.newBuilder();
         if (bucket.doubts().rules().stream().anyMatch(rule -> rule.getId() <= settled)) {
             change.setSettled(settled);

@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.DoubtRange;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.Settlement;
 import io.lhstore.protocol.wire.Table;
 import java.util.Collection;
 import java.util.List;
@@ -94,22 +95,39 @@ final class DoubtRules {
         return job.getRestore().getPhase() == RestorePlan.Phase.OPENING && !Restorations.isWhole(job.getRestore());
     }
 
-    /** @param found whether any key is in doubt by the rules that were reviewed. If none is, they go. */
-    static RecoveryPlan.Builder reviewed(RecoveryPlan plan, boolean found, long timestamp) {
+    /** If no key is in doubt by the rules that were reviewed, they go. */
+    static RecoveryPlan.Builder reviewed(RecoveryPlan plan, Findings findings, long timestamp, Layout table) {
         RecoveryPlan.Builder next = plan.toBuilder().clearDoubts();
         for (Doubt rule : plan.getDoubtsList()) {
             if (!Doubts.awaitsReview(rule)) {
                 next.addDoubts(rule);
-            } else if (found) {
+            } else if (findings.found) {
                 next.addDoubts(rule.toBuilder().setReviewed(timestamp));
             }
         }
+        findings.lostHalves.rule(plan.getDoubtsList(), timestamp).forEach(rule -> Doubts.add(next, rule, table));
         return next;
     }
 
-    static RecoveryPlan.Builder settled(RecoveryPlan plan, long through) {
+    /** A key that was overwritten before {@code timestamp} has a torn version which nobody has accepted. */
+    static RecoveryPlan.Builder settled(RecoveryPlan plan, long through, long timestamp) {
         RecoveryPlan.Builder next = plan.toBuilder().clearDoubts().setDoubtsSettled(through);
-        plan.getDoubtsList().stream().filter(rule -> rule.getId() > through).forEach(next::addDoubts);
-        return next;
+        Settlement.Builder ended =
+                Settlement.newBuilder().setSettled(plan.getDoubtsSettled()).setTimestamp(timestamp);
+        for (Doubt rule : plan.getDoubtsList()) {
+            if (rule.getId() > through) {
+                next.addDoubts(rule);
+            } else {
+                ended.addDoubts(rule);
+            }
+        }
+        return next.addSettlements(ended);
+    }
+
+    /** Without the oldest settlement, once no snapshot from before it can be read. Else null. */
+    static @Nullable RecoveryPlan tidied(RecoveryPlan plan, long safePoint) {
+        return plan.getSettlementsCount() > 0 && plan.getSettlements(0).getTimestamp() <= safePoint
+                ? plan.toBuilder().removeSettlements(0).build()
+                : null;
     }
 }

@@ -28,6 +28,8 @@ final class Findings {
     /** Whether a review has met a key that is in doubt. */
     boolean found;
 
+    final LostHalves lostHalves = new LostHalves();
+
     private final StrandedList list = new StrandedList();
     private final List<StrandedTransaction> news = new ArrayList<>();
 

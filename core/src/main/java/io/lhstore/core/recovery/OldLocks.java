@@ -12,6 +12,7 @@ import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtMark;
@@ -122,6 +123,15 @@ final class OldLocks {
                 if (marking.computeIfAbsent(service, _ -> new LongOpenHashSet()).add(lock.number())) {
                     unsent.add(BucketDoubts.referring(mark, lock));
                 }
+            } else if (isToBeParked(lock, bucket)) {
+                areAll = false;
+                if (marking.computeIfAbsent(service, _ -> new LongOpenHashSet()).add(lock.number())) {
+                    // A leader with an older table would not wait for the recovery's end.
+                    service.propose(new BucketCommand.Doubts(DoubtState.newBuilder()
+                            .setTableVersion(context.layout.version())
+                            .build()));
+                    service.propose(new BucketCommand.UndecidedRun(lock.key(), lock.start()));
+                }
             }
         }
         for (int from = 0; from < unsent.size(); from += MARKS_PER_COMMAND) {
@@ -130,6 +140,13 @@ final class OldLocks {
                     DoubtState.newBuilder().addAllMarks(marks).build()));
         }
         return areAll;
+    }
+
+    /** An operator may complete that run's writes, and it must not then be repeated unasked. */
+    private boolean isToBeParked(HeldLock lock, Bucket bucket) {
+        return KeyKind.of(lock.key()) == KeyKind.NOTICE
+                && context.layout.featureLevel() >= FeatureLevel.UNDECIDED_RUNS
+                && !bucket.pending().hasUndecidedRun(lock.key());
     }
 
     private List<HeldLock> old(Bucket bucket) {

@@ -135,6 +135,7 @@ public final class RecoveryJob {
             report.getSurvivedList().forEach(range -> findings.survived.put(range.getFirst(), range));
             findings.outdated.addAll(report.getOutdatedList());
             findings.found |= report.getFound();
+            findings.lostHalves.addEncoded(report.getLostHalvesList());
             findings.done.addEncoded(report.getRangesList());
             report.getTransactionsList().forEach(findings::add);
         }
@@ -162,14 +163,22 @@ public final class RecoveryJob {
         }
         RecoveryPlan plan = current();
         if (!RecoveryPlans.hasWork(plan)) {
-            return settling > plan.getDoubtsSettled()
-                    ? DoubtRules.settled(plan, settling).build()
-                    : null;
+            return settling > plan.getDoubtsSettled() ? settled(plan) : DoubtRules.tidied(plan, layout.safePoint());
         } else if (context.generation() != RecoveryPlans.id(plan) || RecoveryPlans.awaitsLevel(plan, layout)) {
             return null;
         }
         RecoveryPlan.Builder next = next(plan);
         return next == null ? null : next.setStep(plan.getStep() + 1).build();
+    }
+
+    /** It is a step, so that the next takes a timestamp of its own. */
+    private @Nullable RecoveryPlan settled(RecoveryPlan plan) {
+        askOracle(plan);
+        return timestamp == 0
+                ? null
+                : DoubtRules.settled(plan, settling, timestamp)
+                        .setStep(plan.getStep() + 1)
+                        .build();
     }
 
     /** The piece that the table should gain if {@link #nextChange} had no plan, or null. It too must apply first. */
@@ -228,7 +237,7 @@ public final class RecoveryJob {
             return DoubtRules.narrow(plan.toBuilder().setStage(Stage.REBUILDING), findings.survived);
         } else if (plan.getStage() == Stage.DONE) {
             askOracle(plan);
-            return timestamp == 0 ? null : DoubtRules.reviewed(plan, findings.found, timestamp);
+            return timestamp == 0 ? null : DoubtRules.reviewed(plan, findings, timestamp, layout);
         }
         if (concluded == null) {
             concluded = conclude(plan);

@@ -39,6 +39,7 @@ final class ReportPages {
             report.addAllRanges(findings.done.encode())
                     .addAllSurvived(findings.survived.values())
                     .addAllOutdated(findings.outdated)
+                    .addAllLostHalves(findings.lostHalves.encode())
                     .setFound(findings.found);
         } else if (series == 0) {
             series = context.random.nextLong() | 1;

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TornKeys {
     private final List<Doubt> rules;
     private final Set<ByteString> locked;
+    private final LostHalves halves;
     private final Map<ByteString, DoubtMark.Builder> marks = new LinkedHashMap<>();
 
     /** The key whose last version so far is a torn value. It needs no mark unless another follows. */
@@ -29,8 +30,10 @@ final class TornKeys {
     /**
      * @param rules newest first
      * @param locked the keys that may yet be written by a transaction which has read them
+     * @param halves is told where the torn transactions' other writes were
      */
-    TornKeys(List<Doubt> rules, Set<ByteString> locked) {
+    TornKeys(List<Doubt> rules, Set<ByteString> locked, LostHalves halves) {
+        this.halves = halves;
         this.rules = rules;
         this.locked = locked;
     }
@@ -49,6 +52,7 @@ final class TornKeys {
                 .findFirst()
                 .orElse(null);
         if (rule != null) {
+            halves.add(rules, commit.start(), commit.commit(), commit.footprint());
             foundNew |= Doubts.awaitsReview(rule);
             DoubtMark.Builder torn =
                     marks.computeIfAbsent(key, _ -> DoubtMark.newBuilder().setKey(key));

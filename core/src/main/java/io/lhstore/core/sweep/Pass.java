@@ -389,6 +389,9 @@ final class Pass {
             Span span = Span.of(new Range(lost.getFirst(), lost.getLast()));
             if (plan.getTask().getAgain()) {
                 firstLoss = firstLoss != null ? firstLoss : new Bookmark(cursor, keys);
+            } else if (!lost.getKey().isEmpty()) {
+                report.setFailure("it passed over the keys that were in doubt at its snapshot, such as "
+                        + KeyText.of(Span.of(lost.getKey())));
             } else if (!SweepPlans.isRule(plan.getTask())) {
                 report.setFailure("it passed over the keys of which no replica has a sound copy, such as some of "
                         + KeyText.of(span));

@@ -25,15 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class DoubtfulPages {
     /** There, keys may be missing too. */
     private record Stale(Doubt rule, Range range) {
-        static @Nullable Stale in(DoubtCheck check, Range ahead) {
-            Stale found = null;
-            for (Doubt rule : check.rules()) {
-                for (DoubtRange range :
-                        rule.getCause() == Doubt.Cause.STALE ? rule.getRangesList() : List.<DoubtRange>of()) {
-                    found = Doubts.range(range).overlaps(ahead) ? new Stale(rule, Doubts.range(range)) : found;
-                }
-            }
-            return found;
+        static List<Stale> in(DoubtCheck check, Range ahead) {
+            return check.rules().stream()
+                    .filter(rule -> rule.getCause() == Doubt.Cause.STALE)
+                    .flatMap(rule -> rule.getRangesList().stream().map(range -> new Stale(rule, Doubts.range(range))))
+                    .filter(stale -> stale.range.overlaps(ahead))
+                    .toList();
         }
 
         Response.Builder refusal() {
@@ -48,7 +45,7 @@ final class DoubtfulPages {
     private final NavigableMap<ByteString, Finding> found = new TreeMap<>(Keys.ORDER);
 
     private @Nullable ByteString resume;
-    private @Nullable Stale stale;
+    private List<Stale> stale = List.of();
 
     DoubtfulPages(DoubtCheck check, Request.Scan changes, ScanFilter filter, Rows.Query query) {
         this.check = check;
@@ -98,7 +95,8 @@ final class DoubtfulPages {
         if (!KeyKind.of(query.prefix()).isInternal()) {
             long first = Keys.position(lowest);
             boolean isRow = query.prefix().size() >= Keys.POSITION_BYTES;
-            stale = Stale.in(check, new Range(first, isRow ? first : query.lastPosition()));
+            long last = resume == null || query.backwards() ? query.lastPosition() : Keys.position(resume);
+            stale = Stale.in(check, new Range(first, isRow ? first : last));
         }
     }
 
@@ -110,8 +108,8 @@ final class DoubtfulPages {
 
     /** For a page that needs every key at these positions. Null if none of them may be missing. */
     static Response.@Nullable Builder refusalOfStale(DoubtCheck check, Range positions) {
-        Stale stale = Stale.in(check, positions);
-        return stale == null ? null : stale.refusal();
+        List<Stale> stale = Stale.in(check, positions);
+        return stale.isEmpty() ? null : stale.getFirst().refusal();
     }
 
     /** The key of the next page, if there is one in this bucket. */
@@ -128,8 +126,8 @@ final class DoubtfulPages {
                     .findFirst()
                     .map(Finding::refusal)
                     .orElse(null);
-        } else if (stale != null) {
-            return stale.refusal();
+        } else if (!stale.isEmpty()) {
+            return stale.getFirst().refusal();
         }
         return found.isEmpty() ? null : found.firstEntry().getValue().refusal();
     }
@@ -142,15 +140,13 @@ final class DoubtfulPages {
     }
 
     void report(Response.Builder response) {
-        if (stale != null) {
-            response.addGapsBuilder().setFirst(stale.range.first()).setLast(stale.range.last());
-        }
+        stale.forEach(
+                each -> response.addGapsBuilder().setFirst(each.range.first()).setLast(each.range.last()));
         found.forEach((key, finding) -> {
             if (lists) {
                 response.addDoubtful(finding.key());
             } else {
-                long position = Keys.position(key);
-                response.addGapsBuilder().setFirst(position).setLast(position).setKey(key);
+                response.addGaps(Scans.gapAt(key));
             }
         });
     }

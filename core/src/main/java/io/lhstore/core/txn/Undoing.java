@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.txn.view.DoubtCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,14 +15,19 @@ import java.util.function.Predicate;
 final class Undoing {
     private Undoing() {}
 
-    /** Leaves out the keys that are as they were, and those whose old values are lost. The page ends early once the old values have about so many bytes. */
+    /**
+     * Leaves out the keys that are as they were, and those whose old values are lost or in doubt. The page ends early once
+     * the old values have about so many bytes.
+     */
     static Rows.Page of(
             Rows.Page changes,
             Rows rows,
             long since,
             int bytes,
             Predicate<Version> hidden,
-            Consumer<HoleException> lost) {
+            DoubtCheck doubts,
+            Consumer<HoleException> lost,
+            Consumer<ByteString> doubtful) {
         List<Version> writes = new ArrayList<>();
         long size = 0;
         for (Version now : changes.versions()) {
@@ -36,7 +42,13 @@ final class Undoing {
                 continue;
             }
             ByteString old = then == null || hidden.test(then) ? null : then.value();
-            if (!Objects.equals(old, now.value())) {
+            if (Objects.equals(old, now.value())) {
+                continue;
+            }
+            if (doubts.wasInDoubt(now.key(), then, since)) {
+                doubtful.accept(now.key());
+                size += now.key().size();
+            } else {
                 writes.add(new Version(now.key(), now.start(), now.commit(), old));
                 size += writes.getLast().bytes();
             }

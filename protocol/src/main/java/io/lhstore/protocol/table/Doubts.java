@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.DoubtMark;
 import io.lhstore.protocol.wire.DoubtRange;
 import io.lhstore.protocol.wire.DoubtState;
 import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.Settlement;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the table's {@link Doubt}s imply. Later tables only narrow a rule, so one that is old refuses too much. */
 public final class Doubts {
@@ -25,6 +27,9 @@ public final class Doubts {
 
     /** That of the answer RETRY to a recovery's check of a primary of which no replica has a sound copy. */
     public static final String OUTCOME_LOST = "outcome_lost";
+
+    /** The names of the holds that backups take for themselves begin with this. */
+    public static final String BACKUP_HOLD = "backup-";
 
     private Doubts() {}
 
@@ -54,6 +59,28 @@ public final class Doubts {
         return plan.getDoubtsList().stream().anyMatch(Doubts::awaitsReview);
     }
 
+    /** The doubts up to this id are void at that snapshot. */
+    public static long settledAt(RecoveryPlan plan, long snapshot) {
+        return settledAfter(plan, snapshot)
+                .mapToLong(Settlement::getSettled)
+                .min()
+                .orElse(plan.getDoubtsSettled());
+    }
+
+    /** The table's rules for that snapshot. */
+    public static List<Doubt> at(RecoveryPlan plan, long snapshot) {
+        return plan.getSettlementsCount() == 0
+                ? plan.getDoubtsList()
+                : Stream.concat(
+                                settledAfter(plan, snapshot).flatMap(each -> each.getDoubtsList().stream()),
+                                plan.getDoubtsList().stream())
+                        .toList();
+    }
+
+    private static Stream<Settlement> settledAfter(RecoveryPlan plan, long snapshot) {
+        return plan.getSettlementsList().stream().filter(each -> snapshot < each.getTimestamp());
+    }
+
     /** The rule that the recovery with that timestamp has added, unless it is settled. */
     public static Optional<Doubt> ofRecovery(RecoveryPlan last, long timestamp) {
         return last.getDoubtsList().stream()
@@ -67,13 +94,24 @@ public final class Doubts {
             return false;
         }
         for (DoubtRange lost : doubt.getRangesList()) {
-            if (commit >= lost.getSince()
-                    && Footprints.touches(footprint, range(lost))
-                    && Collections.binarySearch(lost.getWholeList(), start) < 0) {
+            if (lacks(lost, start, commit, footprint)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static boolean lacks(DoubtRange lost, long start, long commit, ByteString footprint) {
+        return commit >= lost.getSince()
+                && Footprints.touches(footprint, range(lost))
+                && Collections.binarySearch(lost.getWholeList(), start) < 0;
+    }
+
+    /** Where it says that this transaction may have lost its writes. */
+    public static Stream<Range> lostHalves(Doubt doubt, long start, long commit, ByteString footprint) {
+        return doubt.getRangesList().stream()
+                .filter(lost -> start < doubt.getUntil() && lacks(lost, start, commit, footprint))
+                .flatMap(lost -> Footprints.within(footprint, range(lost)).stream());
     }
 
     /** For a rebuilt bucket's locks that earlier recoveries have rolled back undecided. It may have lost their marks. */
@@ -126,15 +164,27 @@ public final class Doubts {
     /** Whether the plan has such a rule for all those keys. */
     public static boolean areOutdated(RecoveryPlan plan, Range keys, long through) {
         return plan.getDoubtsList().stream()
-                .filter(rule -> rule.getCause() == Doubt.Cause.STALE && rule.getUntil() > through)
+                .filter(rule -> isForOlderRows(rule) && rule.getUntil() > through)
                 .flatMap(rule -> rule.getRangesList().stream().map(Doubts::range))
                 .anyMatch(range -> range.contains(keys.first()) && range.contains(keys.last()));
     }
 
     /** Whether it has one for any of them. */
     public static boolean isAnyOutdated(RecoveryPlan plan, Range keys) {
+        return plan.getDoubtsList().stream().anyMatch(rule -> isForOlderRows(rule) && overlaps(rule, keys));
+    }
+
+    /** An absent key of a lost half is refused, unless its record shows that it was deleted from this on. */
+    static long deletionsFrom(RecoveryPlan plan) {
         return plan.getDoubtsList().stream()
-                .anyMatch(rule -> rule.getCause() == Doubt.Cause.STALE && overlaps(rule, keys));
+                .filter(Doubt::getLostHalves)
+                .mapToLong(Doubt::getUntil)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static boolean isForOlderRows(Doubt rule) {
+        return rule.getCause() == Doubt.Cause.STALE && !rule.getLostHalves();
     }
 
     /** For people. */
@@ -143,7 +193,7 @@ public final class Doubts {
             case TORN -> "a transaction that wrote it has lost its write of another key";
             case UNDECIDED -> "a transaction that may have committed has lost its write of it";
             case REVIVED -> "a sweep may have deleted it";
-            case STALE, UNRECOGNIZED -> "its bucket has lost writes";
+            case STALE, LOADED, UNRECOGNIZED -> "its bucket has lost writes";
         };
     }
 
@@ -153,7 +203,8 @@ public final class Doubts {
                 .setKey(lock.getKey())
                 .setDoubt(doubt.getId())
                 .setCause(Doubt.Cause.UNDECIDED)
-                .setTransaction(lock.getStart());
+                .setTransaction(lock.getStart())
+                .setFootprint(lock.hasFootprint() ? lock.getFootprint() : Footprints.ANYWHERE);
         return (lock.hasValue() ? mark.setWrite(lock.getValue()) : mark).build();
     }
 }

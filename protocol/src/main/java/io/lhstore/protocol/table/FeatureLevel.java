@@ -58,6 +58,9 @@ public final class FeatureLevel {
     /** From here on, an observer can come to hear of recipes' keys without a drop, and those of 0.6.0 go on hearing. */
     public static final int WIDER_OBSERVERS = 8;
 
+    /** From here on, a recovery parks the notifications of the runs that it can't decide, in any bucket. */
+    public static final int UNDECIDED_RUNS = 8;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

@@ -315,9 +315,10 @@ public final class Layout {
         return header.getSafePoint();
     }
 
-    /** The records of deletions stay from here on, which is the safe point unless a hold or a feed is older. */
+    /** The records of deletions stay from here on, which is the safe point unless a hold, a feed or a doubt is older. */
     public long deletionsFrom() {
         long kept = Math.min(safePoint(), FeedStates.keptFrom(feeds()));
+        kept = Math.min(kept, Doubts.deletionsFrom(recovery()));
         return holds().isEmpty() ? kept : Math.min(kept, holds().get(0).getTimestamp());
     }
 

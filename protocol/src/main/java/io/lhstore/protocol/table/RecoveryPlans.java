@@ -97,6 +97,7 @@ public final class RecoveryPlans {
                 plan.toBuilder().clearTransactions().clearEarlier().setListings(last.getListings());
         next.addAllUndone(undone(layout.jobs(), plan));
         next.clearDoubts().setDoubtsSettled(last.getDoubtsSettled());
+        next.clearSettlements().addAllSettlements(last.getSettlementsList());
         // One that has yet to rebuild its buckets has lost nothing.
         last.getDoubtsList().stream()
                 .filter(rule -> last.getStage() != RecoveryPlan.Stage.SEALING
@@ -114,7 +115,11 @@ public final class RecoveryPlans {
                     .clearGenerations()
                     .addGenerations(lineage.getGenerations(lineage.getGenerationsCount() - 1));
             next.addAllEarlier(last.getEarlierList())
-                    .addEarlier(last.toBuilder().clearEarlier().clearDoubts().setLineage(own));
+                    .addEarlier(last.toBuilder()
+                            .clearEarlier()
+                            .clearDoubts()
+                            .clearSettlements()
+                            .setLineage(own));
         }
         return next.build();
     }

@@ -23,9 +23,10 @@ public final class RefillCommits {
 
     private RefillCommits() {}
 
-    /** The plan's {@code cuts}, for the sweeps that go by the age of the backup's keys. */
-    public static List<Long> cuts(List<SweepPlan> sweeps, long backup) {
+    /** The plan's {@code cuts}, for the sweeps that go by the age of the backup's keys, and the first commit that other buckets may lack. */
+    public static List<Long> cuts(List<SweepPlan> sweeps, long backup, long firstLacked) {
         return Stream.of(
+                        Stream.of(firstLacked),
                         sweeps.stream().map(RefillCommits::dueBefore),
                         sweeps.stream()
                                 .flatMap(sweep -> sweep.getRefillsList().stream())
@@ -63,9 +64,13 @@ public final class RefillCommits {
     }
 
     public static List<Long> all(RestorePlan refill) {
-        return Stream.concat(
-                        Stream.of(refill.getTimestamp()),
-                        IntStream.range(0, refill.getCutsCount()).mapToObj(cut -> below(refill, cut)))
+        return from(refill, 0);
+    }
+
+    /** Those of which some key may have had that commit or a later one. */
+    public static List<Long> from(RestorePlan refill, long commit) {
+        IntStream later = IntStream.range(0, refill.getCutsCount()).filter(cut -> refill.getCuts(cut) > commit);
+        return Stream.concat(Stream.of(refill.getTimestamp()), later.mapToObj(cut -> below(refill, cut)))
                 .toList();
     }
 

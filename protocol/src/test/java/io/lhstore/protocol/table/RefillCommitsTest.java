@@ -46,7 +46,7 @@ class RefillCommitsTest {
         return RestorePlan.newBuilder()
                 .setBackupTimestamp(BACKUP)
                 .setTimestamp(REFILL)
-                .addAllCuts(RefillCommits.cuts(sweeps, BACKUP))
+                .addAllCuts(RefillCommits.cuts(sweeps, BACKUP, Long.MAX_VALUE))
                 .build();
     }
 

@@ -68,7 +68,8 @@ class DoubtFaultsTest extends Script {
 
         assertThat(doubts()).containsExactly("TORN " + safe("b"));
         assertThat(peek(lost("a"), safe("a"), lost("b"), safe("b"), safe("c")))
-                .containsExactly("whole", "whole", DELETED, REFUSED, "elsewhere");
+                .containsExactly("whole", "whole", REFUSED, REFUSED, "elsewhere");
+        assertThat(peek(lost("c"))).containsExactly(DELETED);
     }
 
     @Test

@@ -403,6 +403,8 @@ class RecoveryFaultsTest extends Script {
             return cluster.layout.recovery().hasLineage() && !RecoveryPlans.hasWork(cluster.layout.recovery());
         });
         assertThat(crashedAt).hasSizeGreaterThan(4);
+        // The undecided lock has no footprint, so its transaction may have lost a write of any key.
+        new Rescuer(cluster).keepAll();
         assertThat(get("k/")).isEqualTo("kept");
         Recovery.Plan joined = new Rescuer(cluster).recovery.plan(lost).orElseThrow();
         assertThat(joined.id()).isEqualTo(plan.id());

@@ -1,8 +1,10 @@
 package io.lhstore.simulator.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.lhstore.checker.History;
+import io.lhstore.client.admin.KeyInDoubt;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.protocol.Timestamps;
@@ -128,8 +130,10 @@ class EarlyPromotionTest extends Script {
         rescuer.recover(lost);
 
         rescuer.showDoubts((_, doubts) -> assertThat(doubts)
-                .map(doubt -> doubt.key().encoded())
-                .containsExactly(Recorded.encode(keys.getLast())));
+                .extracting(doubt -> doubt.key().encoded(), KeyInDoubt::cause)
+                .containsExactly(
+                        tuple(Recorded.encode(keys.getFirst()), KeyInDoubt.Cause.STALE),
+                        tuple(Recorded.encode(keys.getLast()), KeyInDoubt.Cause.TORN)));
         eventually("it is promoted", () -> sites.job().getState() == ClusterJob.State.DONE);
     }
 

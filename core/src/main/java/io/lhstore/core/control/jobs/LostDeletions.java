@@ -73,6 +73,9 @@ public final class LostDeletions {
         RevivedKeys revived = new RevivedKeys(List.copyOf(byId.values()), layout.observers());
         Set<Doubt> doubts = new LinkedHashSet<>(isTimed ? revived.ofSurvivors(plan, archives.jobs()) : List.of());
         opening.forEach(refill -> doubts.addAll(revived.ofRefill(refill)));
+        LoadedKeys loaded = new LoadedKeys(List.copyOf(byId.values()));
+        doubts.addAll(isTimed ? loaded.ofSurvivors(plan) : List.of());
+        opening.forEach(refill -> doubts.addAll(loaded.ofRefill(refill, plan)));
         plan.getDoubtsList()
                 .forEach(known -> doubts.remove(known.toBuilder().clearId().build()));
         RecoveryPlan.Builder amended = plan.toBuilder();
@@ -158,9 +161,10 @@ public final class LostDeletions {
                     .map(ClusterJob.Builder::getSweep)
                     .filter(sweep -> goesByAge(sweep, deletions))
                     .toList();
+            long lacked = new LoadedKeys(all().toList()).firstLacked(plan, layout.recovery());
             RestorePlan cut = plan.toBuilder()
                     .clearCuts()
-                    .addAllCuts(RefillCommits.cuts(sweeps, plan.getBackupTimestamp()))
+                    .addAllCuts(RefillCommits.cuts(sweeps, plan.getBackupTimestamp(), lacked))
                     .build();
             refill.getRestoreBuilder()
                     .clearCuts()

@@ -65,7 +65,7 @@ public final class ObserverCatalog {
                 && (restore == null
                         || !Restorations.isWhole(restore.getRestore())
                         || Restorations.hasOpenedWhole(restore))
-                && recovery.getGroupsList().stream().anyMatch(RevivedKeys::mayLackWrites);
+                && recovery.getGroupsList().stream().anyMatch(RecoveryPlans::mayLackLocks);
     }
 
     /** How many of those count against the limit. */

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * whether they were. To delete them again could lose data, and to show them could revive it, so they are in doubt.
  */
 final class RevivedKeys {
-    private static final SweepTask ALL_KEYS =
+    static final SweepTask ALL_KEYS =
             SweepTask.newBuilder().setWithRecipes(true).build();
     private static final SweepTask ADDITIONS =
             SweepTask.newBuilder().setRowPrefix(CombinerQueues.PREFIX_BYTES).build();

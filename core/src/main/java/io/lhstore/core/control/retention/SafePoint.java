@@ -5,7 +5,9 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.Placement;
 import java.util.BitSet;
@@ -52,6 +54,10 @@ public final class SafePoint {
 
     /** A fact from a deeper level than the table's speaks for only a part of the entry's range. */
     public void hear(GroupFact fact, Placement placement) {
+        if (fact.getClosed() && mayBeRefilled()) {
+            // It counts as silent, so nodes remember the commits that the search after its refill will need.
+            return;
+        }
         // Such a leader can't become clean, and the room that it waits for may come only from clean-up.
         if (!fact.getWaitsForRoom()) {
             excuses.hear(fact.getGroup());
@@ -59,6 +65,15 @@ public final class SafePoint {
         if (fact.getClean() >= fence && fact.getLevel() <= placement.getLevel()) {
             mark(fact.getGroup());
         }
+    }
+
+    /** Whether a closed bucket has lost its data, while the others have theirs. */
+    private boolean mayBeRefilled() {
+        ClusterJob restore = Restorations.running(layout.jobs());
+        return layout.recovery().hasLineage()
+                && (restore == null
+                        || !Restorations.isWhole(restore.getRestore())
+                        || Restorations.hasOpenedWhole(restore));
     }
 
     public void inherit(int parent, int child) {

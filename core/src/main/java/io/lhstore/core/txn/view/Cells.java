@@ -238,8 +238,8 @@ public final class Cells {
         return bucket.floor();
     }
 
-    public DoubtCheck doubts() {
-        return DoubtCheck.of(bucket, context.layout);
+    public DoubtCheck doubts(long snapshot) {
+        return DoubtCheck.of(bucket, context.layout, snapshot);
     }
 
     public void forgetSweeps() {

@@ -14,6 +14,7 @@ import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtMark;
+import io.lhstore.protocol.wire.DoubtRange;
 import io.lhstore.protocol.wire.DoubtfulKey;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -43,14 +44,43 @@ public final class DoubtCheck {
         this.marks = marks;
     }
 
+    /** For the newest snapshots. */
     public static DoubtCheck of(Bucket bucket, Layout table) {
-        if (table.recovery().getDoubtsCount() == 0 && bucket.doubts().isEmpty()) {
+        return of(bucket, table, Long.MAX_VALUE);
+    }
+
+    public static DoubtCheck of(Bucket bucket, Layout table, long snapshot) {
+        List<Doubt> shared = Doubts.at(table.recovery(), snapshot);
+        if (shared.isEmpty() && bucket.doubts().isEmpty()) {
             return NONE;
         }
-        List<Doubt> rules = Stream.concat(table.recovery().getDoubtsList().stream(), bucket.doubts().rules().stream())
-                .filter(rule -> rule.getId() > table.recovery().getDoubtsSettled())
+        long settled = Doubts.settledAt(table.recovery(), snapshot);
+        List<Doubt> rules = Stream.concat(shared.stream(), bucket.doubts().rules().stream())
+                .filter(rule -> rule.getId() > settled)
                 .toList();
         return new DoubtCheck(rules, bucket.doubts().marks());
+    }
+
+    /** For a page of a scan or of changes. */
+    public static DoubtCheck of(Bucket bucket, Layout table, Request page) {
+        return of(bucket, table, judgedAt(page, table));
+    }
+
+    /**
+     * A standby, a feed or a backup that waits for a key in doubt can't choose a newer snapshot. So an operator's word to
+     * keep all keys lets it go on, and it gets the keys' repairs with its next changes. An operator's own hold gets none.
+     */
+    private static long judgedAt(Request read, Layout table) {
+        long snapshot = read.getGet().getReads() != 0 ? read.getGet().getLowest() : read.getTimestamp();
+        if (!read.hasChanges() || table.recovery().getSettlementsCount() == 0) {
+            return snapshot;
+        } else if (read.getChanges().getFilter().getUndo()) {
+            return read.getChanges().getSince();
+        }
+        boolean isHeld = table.holds().stream()
+                .anyMatch(hold ->
+                        hold.getTimestamp() == snapshot && !hold.getName().startsWith(Doubts.BACKUP_HOLD));
+        return isHeld ? snapshot : Long.MAX_VALUE;
     }
 
     /**
@@ -66,7 +96,7 @@ public final class DoubtCheck {
             return true;
         }
         long snapshot = request.getGet().getReads() != 0 ? request.getGet().getLowest() : request.getTimestamp();
-        for (Doubt rule : table.recovery().getDoubtsList()) {
+        for (Doubt rule : Doubts.at(table.recovery(), judgedAt(request, table))) {
             if (Doubts.awaitsReview(rule) && Doubts.overlaps(rule, bucket.range())) {
                 // One that has yet to get its data says so itself.
                 if (!bucket.availability().isClosed()) {
@@ -84,7 +114,9 @@ public final class DoubtCheck {
     }
 
     static boolean holdsNothingBack(Bucket bucket, Layout table) {
-        return !isBehind(bucket, table) && table.recovery().getDoubtsCount() == 0;
+        return !isBehind(bucket, table)
+                && table.recovery().getDoubtsCount() == 0
+                && table.recovery().getSettlementsCount() == 0;
     }
 
     private static boolean isBehind(Bucket bucket, Layout table) {
@@ -130,7 +162,8 @@ public final class DoubtCheck {
                 if (version != null && rule.getCause() == Doubt.Cause.TORN) {
                     found.setTransaction(version.start());
                 }
-                return new Finding(rule, found.setCause(rule.getCause()).build());
+                Doubt.Cause cause = rule.getCause() == Doubt.Cause.LOADED ? Doubt.Cause.STALE : rule.getCause();
+                return new Finding(rule, found.setCause(cause).build());
             }
         }
         return null;
@@ -141,6 +174,23 @@ public final class DoubtCheck {
                 .filter(rule -> rule.getId() == mark.getDoubt() && rule.getCause() == Doubt.Cause.TORN)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** By when the mark's undecided write has committed, if it has. 0 if there is none, or the key has a later write. */
+    public long latestCommit(DoubtMark mark, long snapshot) {
+        Doubt rule = mark.getCause() == Doubt.Cause.UNDECIDED ? ruleOf(mark) : null;
+        return rule != null && isInForce(mark, rule, null, snapshot) ? rule.getUntil() : 0;
+    }
+
+    /** Whether a rewind must not bring back that version. One from before all that was lost is sound. */
+    public boolean wasInDoubt(ByteString key, @Nullable Version version, long snapshot) {
+        Finding finding = rules.isEmpty() ? null : find(key, version, snapshot);
+        return finding != null
+                && switch (finding.key().getCause()) {
+                    case UNDECIDED -> snapshot > finding.key().getTransaction();
+                    case REVIVED -> snapshot > finding.rule().getSweep().getTimestamp();
+                    default -> finding.rule().getRangesList().stream().anyMatch(lost -> snapshot > lost.getSince());
+                };
     }
 
     /** Whether no snapshot from this on is refused for it. */
@@ -161,7 +211,7 @@ public final class DoubtCheck {
     private static boolean matches(Doubt rule, ByteString key, @Nullable Version version) {
         return switch (rule.getCause()) {
             case TORN -> version != null && Doubts.tears(rule, version.start(), version.commit(), version.footprint());
-            case REVIVED ->
+            case REVIVED, LOADED ->
                 version != null
                         && version.value() != null
                         && covers(rule, key, version.commit())
@@ -172,8 +222,13 @@ public final class DoubtCheck {
     }
 
     private static boolean covers(Doubt rule, ByteString key, long commit) {
-        return rule.getRangesList().stream()
-                .anyMatch(range -> Doubts.range(range).contains(Keys.position(key)) && commit >= range.getSince());
+        long position = Keys.position(key);
+        for (DoubtRange range : rule.getRangesList()) {
+            if (Doubts.range(range).contains(position) && commit >= range.getSince()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Until a rule has been reviewed, its keys may turn out to be sound. */
@@ -187,7 +242,8 @@ public final class DoubtCheck {
                 .setCode(Code.INVALID)
                 .setReason(Doubts.REASON)
                 .setDetail("in doubt since a recovery, because " + why
-                        + ". Write the right value, or settle it with `lhstore doubts`: " + KeyText.of(keys));
+                        + ". Write the right value, or settle it with `lhstore doubts`, and read a newer snapshot: "
+                        + KeyText.of(keys));
     }
 
     private static Response.Builder underReview() {
