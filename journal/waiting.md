@@ -30,22 +30,23 @@ No format changed. Nodes of 0.7.0 ignore the one new field, and its clients take
 
 ## Results
 
-`WaitingTest` has a limit of 400 and crowds of 1,200. Its first 14 cases all failed on the old code.
+`WaitingTest` has a limit of 400 and crowds of 1,200. Its first 14 cases all failed on the old code, and five later ones on the first version of this design. The case of a relay passed there too, so it does not show that relayed reads need their charge.
 
 | simulated | 0.7.0 | now |
 |---|--:|--:|
 | A hot key, of its best 375 commits a second | 0 | 358 |
 | A queue that reaches its timeout, of 22.3 | 15.5 | 22.0 |
 
-The testers' scripts ran on real processes, on eight cores of a machine that others kept two or three times overloaded. So each is one run, and its times say little.
+The testers' scripts ran on real processes, on eight cores of a machine that others kept two or three times overloaded. So their times say little.
 
 | | 0.7.0, as the testers saw it | now |
 |---|---|---|
 | 32,000 Java waiters: another program's p99, and the key's rate | 2.5 to 5.5 s; 0 or 1 a second | 0.8 s, from the two bursts of first attempts, and about 0.1 s between them; 77 a second |
-| 4,000 Python waiters: another program's p99 | 6.9 s | 0.2 s |
+| 4,000 Python waiters: another program's p99 | 6.9 s | 0.07 to 0.2 s, in three runs |
 | The next writer after a killed Python worker | 8 s | 1.1 s |
 | Twelve tasks under `asyncio.timeout`, after a worker died | no commit | as fast as before |
 
+A killed worker now makes a call time out only if it held the turn, so the last script often does not reach its fault. With that worker frozen instead, calls timed out for a second and then went on.
 That the key keeps 80% of its best rate, and other programs a p99 within 100 ms, is shown only in the simulator.
 
 ## What failed, and wrong guesses
