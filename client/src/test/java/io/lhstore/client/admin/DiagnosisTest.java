@@ -340,6 +340,15 @@ class DiagnosisTest {
             }
         });
 
+        // Two of the four could be old copies.
+        assertThat(status().problems().get(0))
+                .startsWith("the oracle, the control group: waiting under the restart rule")
+                .contains("node trust");
+
+        List.of(1, 2, 4)
+                .forEach(id -> nodes.get(id).getReplicasBuilderList().stream()
+                        .filter(replica -> !Groups.isBucket(replica.getGroup()))
+                        .forEach(replica -> replica.setProven(true)));
         assertThat(status().problems().get(0)).startsWith("the oracle, the control group: electing a leader");
         assertThat(status().problems())
                 .filteredOn(problem -> problem.startsWith("bucket 0"))
