@@ -842,5 +842,6 @@ By a model that had written none of these. Its own change to `chaos` has had no 
 | `chaos`, `RESTART_BESIDE_DEAD` | **It was weaker than it had to be.** The old form demanded what lost commits: that four restarted seats of five serve. But `node trust` covers all of a node's groups, and came before any bucket could show that it needs none. Now nobody is trusted again: the restart comes once the dead seat is left out, with maintenance keeping its buckets benched. Only buckets of five replicas, which now wait by rule, get the trust that `status` names. |
 | `WaitAdviceTest.aNodeRestartsBesideACutLink` | As strict: the same assertions and times. The old cut demanded a wait that was a bug, and `CutPairTest` now demands that it serves. |
 | `CutPairTest`, and two cases of `WaitAdviceTest` that were expected to fail | Stricter: unchanged, and they must pass. |
+| `DiagnosisTest.besideAnEmptiedDiskTrustIsAdvisedOnlyForGroupsThatNeedIt` | As strict. The old form had four restarted disks of five elect a leader, which lost commits. It now demands the wait there, and all its old assertions once three are proven. |
 | `OldMajority`, `SecondFailure` | As strict: their helpers moved to `Stage`. |
 | `SharedVoteTest`, `VoteSharingTest` | As strict: only an argument was added. |
