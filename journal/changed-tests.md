@@ -845,3 +845,15 @@ By a model that had written none of these. Its own change to `chaos` has had no 
 | `DiagnosisTest.besideAnEmptiedDiskTrustIsAdvisedOnlyForGroupsThatNeedIt` | As strict. The old form had four restarted disks of five elect a leader, which lost commits. It now demands the wait there, and all its old assertions once three are proven. |
 | `OldMajority`, `SecondFailure` | As strict: their helpers moved to `Stage`. |
 | `SharedVoteTest`, `VoteSharingTest` | As strict: only an argument was added. |
+
+### Versions, counters and stopped deletions
+
+By a model that had written none of these. It read the changes, and did not run the old forms.
+
+| test | verdict |
+|---|---|
+| `RevivedKeysFaultsTest.soItDoesWhatItHadDoneOfTheOthersToTheRow` | **It asks for less, and the old form was not wrong:** the product gave that exactness up, so as to [keep no deleted name](bugs/stopped-deletion-keeps-names.md). The promises allow a refusal, and the test still forbids a wrong answer. It demands the doubt of the first and the last of 3,000 columns. |
+| `SweptSpansTest` | As strict for the new rule, and a second case keeps the old one for stored spans. The cut at 128 bytes is gone with its code. |
+| `MergesAndVersionsTest`, `test_recipes.py`: versions | As strict. They no longer fix the first number, by design, but demand that the head names the newest, and count the row's columns exactly. Only Python's still demands consecutive numbers. |
+| `test_recipes.py`: the counter | As strict: a fold keeps one column of 40, and a new case fixes which. |
+| `MovingInTest`, `RepeatedCommandTest`, `SweepCommandsTest`, `BackupTest` | Stricter: only signatures changed, and cases were added. |
