@@ -317,9 +317,10 @@ public final class Feed {
             if (now.getPartsList().stream().noneMatch(part -> FeedStates.overtakes(part, opening.getReading()))) {
                 reached.clearParts().addParts(bounds().setTimestamp(cursor.timestamp()));
             }
-            reached.getPartsBuilderList()
-                    .forEach(part -> part.setTimestamp(
-                            Math.max(Math.min(part.getTimestamp(), cursor.timestamp()), part.getSkipped())));
+            for (FeedPart.Builder part : reached.getPartsBuilderList()) {
+                long reachable = FeedStates.reachable(part.build(), opening.getReading());
+                part.setTimestamp(Math.max(Math.min(reachable, cursor.timestamp()), part.getSkipped()));
+            }
             return reached.build();
         }
 

@@ -2,6 +2,7 @@ package io.lhstore.core.control;
 
 import io.lhstore.core.control.members.Roster;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Response;
@@ -47,7 +48,7 @@ final class OrderAnswers {
         return switch (order.getJob().getActionCase()) {
             case SUBMIT, JOIN, ABANDON, PROMOTE, DROP_RULE -> true;
             case PROGRESS, FINISH, TROUBLE, FAIL, START_OVER, REPORTED -> false;
-            case ACTION_NOT_SET -> !order.getFeed().hasAcknowledge();
+            case ACTION_NOT_SET -> !order.hasFeed() || FeedStates.defines(order.getFeed());
         };
     }
 

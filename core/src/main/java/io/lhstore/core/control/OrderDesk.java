@@ -22,6 +22,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Takes administrators' orders, and answers each once the first change that was drafted after it is durable, and has spread. */
 final class OrderDesk {
@@ -43,6 +44,9 @@ final class OrderDesk {
     private final List<Waiting> drafted = new ArrayList<>();
     private final List<Call> acknowledgements = new ArrayList<>();
     private long acknowledgedAt;
+
+    /** The last step of a reader that has changed its feed, until that is durable. Later ones may rely on the change. */
+    private @Nullable Waiting recording;
 
     OrderDesk(Layout layout, Archives archives, Controller controller, Tenure tenure, long tenureId) {
         this.tenureId = tenureId;
@@ -74,7 +78,7 @@ final class OrderDesk {
         } else if (order.getFeed().hasCreate()) {
             ages.whenKnown(call, () -> admit(call));
         } else if (order.hasFeed() && !FeedStates.defines(order.getFeed())) {
-            reply(new Waiting(call, controller.feeds.answer(order.getFeed())));
+            askFeed(call, order.getFeed());
         } else if (order.hasDefineObserver() && controller.isDefined(order.getDefineObserver())) {
             // Every worker repeats the definition as it starts, and they must not hold each other up.
             receipts.overtake(order);
@@ -83,6 +87,18 @@ final class OrderDesk {
             defineAfterDrop(call);
         } else {
             admit(call);
+        }
+    }
+
+    private void askFeed(Call call, FeedOrder order) {
+        Waiting question = new Waiting(call, controller.feeds.answer(order));
+        if (controller.feeds.recordOpenBatches(order.getName())) {
+            recording = question;
+        }
+        if (recording == null) {
+            reply(question);
+        } else {
+            undrafted.add(question);
         }
     }
 
@@ -210,6 +226,7 @@ final class OrderDesk {
                 reply(waiting);
             }
         }
+        recording = drafted.contains(recording) ? null : recording;
         drafted.clear();
     }
 

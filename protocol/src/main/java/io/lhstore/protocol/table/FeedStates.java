@@ -18,6 +18,12 @@ public final class FeedStates {
     /** From this feature level on, readers lease their parts, and acknowledgements say whose they are. */
     public static final int READERS_LEVEL = 7;
 
+    /** From this one on, what the control group knows of unclosed batches outlasts its leader. */
+    public static final int OPEN_BATCHES_LEVEL = 8;
+
+    /** Who acknowledges for a lost batch. The ids of clients' readers are odd. */
+    public static final long NO_CLIENT = -2;
+
     /** How long a part stays a silent reader's. */
     public static final long LEASE_MILLIS = 10_000;
 
@@ -61,6 +67,18 @@ public final class FeedStates {
     /** Whether another reader has acknowledged the part since that batch was opened. */
     public static boolean overtakes(FeedPart part, FeedReading reading) {
         return lastOfOthers(part, reading) > reading.getSeen();
+    }
+
+    /** Whether that was a client. Otherwise nobody has read the part meanwhile, though it may have gone back. */
+    public static boolean hasRival(FeedPart part, FeedReading reading) {
+        return part.getReader() == NO_CLIENT
+                ? part.getOthersAcknowledgement() > reading.getSeen()
+                : overtakes(part, reading);
+    }
+
+    /** How far an overtaken batch that is finished can still take the part, by what the part itself says. */
+    public static long reachable(FeedPart part, FeedReading reading) {
+        return Math.max(part.getTimestamp(), hasRival(part, reading) ? 0 : part.getLostSince());
     }
 
     public static long lastOfOthers(FeedPart part, FeedReading reading) {

@@ -248,9 +248,7 @@ class FeedFaultsTest extends Script {
         create(timestamp(), HOUR, false);
         assertThat(lease(1, Step.OPEN)).isEqualTo(Standing.UNBROKEN);
         long leasedAt = world.now();
-        Host control = leader(Groups.CONTROL);
-        control.crash();
-        control.start();
+        restartControlLeader();
 
         assertThat(lease(2, Step.OPEN)).isEqualTo(Standing.UNBROKEN);
         assertThat(world.now() - leasedAt).isGreaterThan(10_000 * World.MILLI);
@@ -341,9 +339,7 @@ class FeedFaultsTest extends Script {
         long paused = overtakePausedReader();
         seconds(100);
         long later = take(3);
-        Host control = leader(Groups.CONTROL);
-        control.crash();
-        control.start();
+        restartControlLeader();
         for (int renewal = 0; renewal < 5; renewal++) {
             assertThat(lease(1, Step.GO_ON, paused)).isEqualTo(Standing.REFUSED);
             seconds(4);
@@ -352,6 +348,77 @@ class FeedFaultsTest extends Script {
 
         seconds(8);
         assertThat(positions()).containsExactly(paused);
+    }
+
+    @Test
+    void andOnceMoreAMinuteLaterSinceItMayOnlyBePausedAgain() {
+        long paused = overtakePausedReader();
+        lease(1, Step.GO_ON, paused);
+        seconds(12);
+        assertThat(positions()).containsExactly(paused);
+        long later = take(3);
+        seconds(50);
+        assertThat(positions()).containsExactly(later);
+
+        seconds(12);
+        assertThat(positions()).containsExactly(paused);
+        long last = take(4);
+        seconds(100);
+        assertThat(positions()).containsExactly(last);
+    }
+
+    @Test
+    void aLostBatchOutlastsTheControlGroupsLeaders() {
+        long paused = overtakePausedReader();
+        restartControlLeader();
+        take(3);
+        seconds(20);
+        restartControlLeader();
+        long later = take(4);
+        seconds(50);
+        assertThat(positions()).containsExactly(later);
+
+        seconds(20);
+        assertThat(positions()).containsExactly(paused);
+        long last = take(5);
+        seconds(12);
+        restartControlLeader();
+        seconds(100);
+        assertThat(positions()).as("all batches were closed").containsExactly(last);
+    }
+
+    @Test
+    void soDoesOneThatWasOnlyJustOpened() {
+        start(3, 1);
+        create(timestamp(), HOUR, false);
+        lease(1, Step.OPEN);
+        restartControlLeader();
+        long paused = timestamp();
+        take(2);
+
+        seconds(70);
+        assertThat(positions().getFirst()).isLessThanOrEqualTo(paused);
+    }
+
+    @Test
+    void aLongBatchKeepsItsRowsAndItsWorkThoughItsPredecessorIsLostAndLeadersChange() {
+        start(3, 1);
+        create(timestamp(), HOUR, true);
+        lease(1, Step.OPEN);
+        long killed = timestamp();
+        lease(1, Step.GO_ON, killed);
+        lease(2, Step.OPEN);
+        long snapshot = timestamp();
+        for (int renewal = 1; renewal <= 60; renewal++) {
+            assertThat(lease(2, Step.GO_ON, snapshot)).isNotEqualTo(Standing.REFUSED);
+            seconds(4);
+            if (renewal % 20 == 0) {
+                restartControlLeader();
+            }
+        }
+
+        acknowledgeAs(2, 0, snapshot);
+        assertThat(positions()).containsExactly(killed);
     }
 
     /** A reader whose clock stood still may have taken its snapshot after the pause, and not know of that. */
@@ -409,6 +476,12 @@ class FeedFaultsTest extends Script {
         assertThat(positions()).containsExactly(skipped);
         seconds(100);
         assertThat(positions()).containsExactly(skipped);
+    }
+
+    private void restartControlLeader() {
+        Host control = leader(Groups.CONTROL);
+        control.crash();
+        control.start();
     }
 
     /** Gives the snapshot of the batch of reader 1, which has fallen silent. */

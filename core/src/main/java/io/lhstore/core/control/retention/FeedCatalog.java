@@ -36,9 +36,6 @@ public final class FeedCatalog {
     /** Once the time of day has gone so much further than the time that has passed, or less far, it has jumped. */
     private static final long JUMP_MILLIS = 3000;
 
-    /** Who acknowledges for a lost batch. The ids of clients' readers are odd. */
-    private static final long NO_CLIENT = -2;
-
     private final Map<String, FeedState> feeds = new TreeMap<>();
     private final Map<String, FeedLeases> leases = new TreeMap<>();
     private final Map<String, OpenBatches> batches = new TreeMap<>();
@@ -63,6 +60,9 @@ public final class FeedCatalog {
         origin = layout.writtenMillis();
         layout.feeds().forEach(feed -> feeds.put(feed.getName(), feed));
         feeds.keySet().forEach(name -> leases.put(name, new FeedLeases(true)));
+        feeds.values().stream()
+                .filter(feed -> feed.getOpenSince() != 0)
+                .forEach(feed -> batches.put(feed.getName(), OpenBatches.inherited(feed.getOpenSince())));
     }
 
     public List<FeedState> all() {
@@ -83,12 +83,32 @@ public final class FeedCatalog {
         acknowledgements.keySet().retainAll(feeds.keySet());
         batches.keySet().retainAll(feeds.keySet());
         batches.keySet().forEach(this::deliverLostBatches);
+        batches.keySet().forEach(this::recordOpenBatches);
         long jump = wallMillis - passedMillis - origin;
         if (wallMillis != 0 && Math.abs(jump) > JUMP_MILLIS) {
             feeds.replaceAll((_, feed) -> origin == 0 ? feed : moved(feed, jump));
             origin += jump;
         }
         feeds.replaceAll((_, feed) -> FeedStates.isLive(feed) ? reviewed(feed, wallMillis, squeezed) : feed);
+    }
+
+    /** Whether that has changed the feed. A batch may begin only once the table has a bound that covers it. */
+    public boolean recordOpenBatches(String name) {
+        FeedState feed = feeds.get(name);
+        OpenBatches open = batches.get(name);
+        if (feed == null || open == null || !recordsBatches()) {
+            return false;
+        }
+        long bound = open.bound(feed.getOpenSince(), reviewedAt);
+        if (bound == feed.getOpenSince()) {
+            return false;
+        }
+        feeds.put(name, feed.toBuilder().setOpenSince(bound).build());
+        return true;
+    }
+
+    private boolean recordsBatches() {
+        return layout.featureLevel() >= FeedStates.OPEN_BATCHES_LEVEL;
     }
 
     /** Acknowledges each as unfinished, as its reader should have. */
@@ -101,7 +121,7 @@ public final class FeedCatalog {
             }
             long since = Math.max(lost.getTimestamp(), Math.max(feed.getKeptFrom(), feed.getCreated()));
             FeedOrder.Builder order = FeedOrder.newBuilder().setGeneration(feed.getGeneration());
-            order.getReadingBuilder().setReader(NO_CLIENT).setUnfinished(true);
+            order.getReadingBuilder().setReader(FeedStates.NO_CLIENT).setUnfinished(true);
             FeedPart.Builder rows =
                     order.getAcknowledgeBuilder().mergeFrom(lost).setTimestamp(since);
             if (feed.getPartsCount() + 2 > FeedParts.MOST) {
@@ -225,9 +245,9 @@ public final class FeedCatalog {
             if (isOfAnother(order, feed) && reading.getStep() != FeedReading.Step.CLOSE) {
                 return replaced(feed);
             }
-            boolean overtaken = parts.stream().anyMatch(part -> FeedParts.overlaps(part, reading));
+            Range rows = FeedParts.range(order.getRead());
             FeedLease.Standing standing = leases.computeIfAbsent(feed.getName(), _ -> new FeedLeases(false))
-                    .serve(reading, order.getRead(), overtaken, reviewedAt);
+                    .serve(reading, rows, parts, reviewedAt);
             if (standing == FeedLease.Standing.REFUSED && reading.getStep() == FeedReading.Step.OPEN) {
                 return refusal("another reader may have this part of the feed " + feed.getName()
                                 + ". It is free once that closes its batch, or has been silent for "
@@ -236,7 +256,7 @@ public final class FeedCatalog {
             }
             long earliest = Math.max(Math.max(FeedParts.oldest(parts), feed.getKeptFrom()), layout.fence());
             batches.computeIfAbsent(feed.getName(), _ -> new OpenBatches())
-                    .hear(reading, FeedParts.range(order.getRead()), standing, earliest, reviewedAt);
+                    .hear(reading, rows, standing, earliest, reviewedAt);
             state.getLeaseBuilder().setStanding(standing);
         }
         return Response.newBuilder().addFeeds(state);
@@ -301,10 +321,12 @@ public final class FeedCatalog {
 
     private Response.Builder acknowledge(FeedState feed, FeedOrder order, LongUnaryOperator dates) {
         boolean skips = order.getSkips() && layout.featureLevel() >= FeatureLevel.FEED_SKIPS;
+        FeedReading reading = readingOf(order);
+        boolean isLost = reading.getReader() == FeedStates.NO_CLIENT && recordsBatches();
         FeedPart done = order.getAcknowledge().toBuilder()
                 .setSkipped(skips ? order.getAcknowledge().getTimestamp() : 0)
+                .setLostSince(isLost ? order.getAcknowledge().getTimestamp() : 0)
                 .build();
-        FeedReading reading = readingOf(order);
         long number = knowsReaders() ? FeedStates.lastAcknowledgement(feed.getPartsList()) + 1 : 0;
         boolean overlaps = partsOf(feed, done).stream().anyMatch(part -> FeedParts.overlaps(part, reading));
         var recent = acknowledgements.computeIfAbsent(feed.getName(), _ -> new RecentAcknowledgements());

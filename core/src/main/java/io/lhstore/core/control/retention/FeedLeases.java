@@ -6,6 +6,7 @@ import io.lhstore.protocol.wire.FeedLease;
 import io.lhstore.protocol.wire.FeedPart;
 import io.lhstore.protocol.wire.FeedReading;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -34,9 +35,10 @@ final class FeedLeases {
         return !isHeld(now) && now >= unknownUntil;
     }
 
-    /** @param overtaken another reader has acknowledged some of these rows since the batch was opened */
-    FeedLease.Standing serve(FeedReading reading, FeedPart part, boolean overtaken, long now) {
-        Range rows = FeedParts.range(part);
+    /** @param parts the feed's, within those rows */
+    FeedLease.Standing serve(FeedReading reading, Range rows, List<FeedPart> parts, long now) {
+        boolean overtaken = parts.stream().anyMatch(part -> FeedParts.overlaps(part, reading));
+        boolean hasRival = overtaken && parts.stream().anyMatch(part -> FeedStates.hasRival(part, reading));
         boolean taken = !isIdle(now) && isTaken(rows, reading.getReader());
         Lease own = byReader.get(reading.getReader());
         long batch = reading.getBatch();
@@ -50,7 +52,7 @@ final class FeedLeases {
         }
         boolean opens = reading.getStep() == FeedReading.Step.OPEN;
         boolean full = own == null && byReader.size() >= FeedParts.MOST;
-        if (taken || full || (opens ? own == null && now < unknownUntil : overtaken && !unbroken)) {
+        if (taken || full || (opens ? own == null && now < unknownUntil : hasRival && !unbroken)) {
             return FeedLease.Standing.REFUSED;
         }
         long first = own != null ? own.firstBatch : opens ? batch : batch + 1;

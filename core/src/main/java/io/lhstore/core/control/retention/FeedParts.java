@@ -43,10 +43,12 @@ final class FeedParts {
         }
         for (FeedPart part : within(parts, done.getFirst(), done.getLast())) {
             FeedPart.Builder moved = acknowledged(part, done.getTimestamp(), reading, number, agreed).toBuilder();
-            append(
-                    next,
-                    moved.setSkipped(Math.max(part.getSkipped(), done.getSkipped()))
-                            .build());
+            moved.setSkipped(Math.max(part.getSkipped(), done.getSkipped()));
+            if (moved.getAcknowledgement() == number) {
+                boolean follows = part.getReader() == FeedStates.NO_CLIENT;
+                moved.setLostSince(follows ? Math.min(part.getLostSince(), done.getLostSince()) : done.getLostSince());
+            }
+            append(next, moved.build());
         }
         if (done.getLast() != Range.ALL.last()) {
             within(parts, done.getLast() + 1, Range.ALL.last()).forEach(part -> append(next, part));
@@ -61,7 +63,8 @@ final class FeedParts {
     private static FeedPart acknowledged(FeedPart part, long snapshot, FeedReading reading, long number, long agreed) {
         long timestamp = part.getTimestamp();
         if (overlaps(part, reading)) {
-            timestamp = Math.min(Math.max(timestamp, agreed), snapshot);
+            long reachable = reading.getUnfinished() ? timestamp : FeedStates.reachable(part, reading);
+            timestamp = Math.min(Math.max(reachable, agreed), snapshot);
         } else if (!reading.getUnfinished()) {
             if (timestamp >= snapshot) {
                 return part;
@@ -96,6 +99,7 @@ final class FeedParts {
                 last.toBuilder()
                         .setLast(part.getLast())
                         .setSkipped(Math.min(last.getSkipped(), part.getSkipped()))
+                        .setLostSince(Math.min(last.getLostSince(), part.getLostSince()))
                         .setAcknowledgement(Math.max(last.getAcknowledgement(), part.getAcknowledgement()))
                         .setOthersAcknowledgement(
                                 Math.max(last.getOthersAcknowledgement(), part.getOthersAcknowledgement()))

@@ -13,11 +13,15 @@ import java.util.Map;
 /**
  * The batches of one feed that have not been closed. One whose rows another reader takes is <em>lost</em>: its reader may
  * still write older values over the other's, and die before it says so. So the feed goes back to where a lost batch was
- * taken, once its reader has ended. Only the control group's leader knows them, and a new one learns of them by renewals.
+ * taken, once its reader has ended. Only the control group's leader knows them. The table has a bound of their snapshots, for the next.
  */
 final class OpenBatches {
     /** Nothing tells a dead reader from a paused one. The longer the wait, the more changes come again after each death. */
     private static final long UNHEARD_MILLIS = 60_000;
+
+    private static final long SILENCE_MILLIS = FeedStates.LEASE_MILLIS + UNHEARD_MILLIS;
+    /** Every node hears of each change of the table, so the bound there rises only this often. */
+    private static final long RISE_MILLIS = 10_000;
 
     private static final int MOST = 4 * FeedParts.MOST;
     private static final long NEVER = Long.MAX_VALUE;
@@ -36,9 +40,33 @@ final class OpenBatches {
         Batch due(long millis) {
             return new Batch(rows, since, heardAt, millis);
         }
+
+        /** Its reader writes no more, so there is no silence to wait out. */
+        Batch closed(long now) {
+            return new Batch(rows, since, now - SILENCE_MILLIS, now);
+        }
     }
 
     private final Map<Id, Batch> batches = new LinkedHashMap<>();
+    private long boundAt;
+
+    /** For a new leader: any rows may have a batch from then on, whose reader is not heard again. */
+    static OpenBatches inherited(long since) {
+        OpenBatches open = new OpenBatches();
+        open.batches.put(new Id(FeedStates.NO_CLIENT, 0), new Batch(Range.ALL, since, 0, SILENCE_MILLIS));
+        return open;
+    }
+
+    /** What the table is to have in place of {@code recorded}: at or below all their snapshots, or 0 if there are none. */
+    long bound(long recorded, long now) {
+        long least = batches.values().stream().mapToLong(Batch::since).min().orElse(0);
+        boolean holds = least == 0 || (recorded != 0 && recorded <= least);
+        if (holds && now - boundAt < RISE_MILLIS) {
+            return recorded;
+        }
+        boundAt = now;
+        return least;
+    }
 
     /**
      * Follows a step that {@link FeedLeases} has answered. Times are from the start of the tenure.
@@ -49,7 +77,7 @@ final class OpenBatches {
         Id id = new Id(reading.getReader(), reading.getBatch());
         Batch known = batches.get(id);
         if (reading.getStep() == FeedReading.Step.CLOSE) {
-            batches.computeIfPresent(id, (_, batch) -> batch.isLost() ? batch.due(now) : null);
+            batches.computeIfPresent(id, (_, batch) -> batch.isLost() ? batch.closed(now) : null);
             return;
         }
         boolean refused = standing == FeedLease.Standing.REFUSED;
@@ -77,14 +105,22 @@ final class OpenBatches {
                 : batch);
     }
 
-    /** Forgets those that are to be delivered again now, and gives their rows and where they go back to. */
+    /**
+     * The rows of those that are to be delivered again now, and where they go back to. A reader that has only just fallen
+     * silent may be paused once more, so its batch then comes a last time after the whole silence.
+     */
     List<FeedPart> takeDue(long now) {
         List<FeedPart> due = new ArrayList<>();
         int excess = batches.size() - MOST;
-        for (var all = batches.values().iterator(); all.hasNext(); ) {
-            Batch batch = all.next();
+        for (var all = batches.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<Id, Batch> entry = all.next();
+            Batch batch = entry.getValue();
             if (batch.dueAt <= now || due.size() < excess) {
-                all.remove();
+                if (now < batch.heardAt + SILENCE_MILLIS && due.size() >= excess) {
+                    entry.setValue(batch.due(batch.heardAt + SILENCE_MILLIS));
+                } else {
+                    all.remove();
+                }
                 due.add(FeedPart.newBuilder()
                         .setFirst(batch.rows.first())
                         .setLast(batch.rows.last())
