@@ -10,6 +10,6 @@
 
 **Fix.** `Gapless.map` keeps the element until the function has accepted it. The others move on only after unpacking.
 
-**Tests.** `FeedReadersTest.anIteratorGoesOnWhereItsLeaseCouldNotBeRenewed`, `PagerTest.aStretchThatCannotBeAskedForIsNotPassedOver`, `ListingTest.aValueThatCannotBeUnpackedIsNotPassedOver` and `MergesAndVersionsTest.aVersionThatCannotBeReadIsNotPassedOver`.
+**Tests.** `FeedReadersTest.anIteratorGoesOnWhereItsLeaseCouldNotBeRenewed`, `PagerTest.aStretchThatCannotBeAskedForIsNotPassedOver`, `ListingTest.aValueThatCannotBeUnpackedIsNotPassedOver`, `ObserversTest.aPendingNotificationWhoseCheckFailsIsNotPassedOver` and `MergesAndVersionsTest.aVersionThatCannotBeReadIsNotPassedOver`.
 
 **Cost.** Not measured: one more call for each change.

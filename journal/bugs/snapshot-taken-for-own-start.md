@@ -19,6 +19,6 @@
 
 `changedSince`, `inRowsDeletedSince`, live imports and rewinds read changes, which begin at the snapshot and wait for every lock. Python has no such commit.
 
-**Test.** `SharedSnapshotsTest`, also through a gateway. The path below level 8 has no test here: the tester's two programs were run against a node of 0.7.0.
+**Test.** `SharedSnapshotsTest`, also through a gateway. It runs below level 8 too, through a proxy that makes the node look older.
 
 **Cost.** None on the wire but two bytes a recheck. During the upgrade, two more rounds of requests for each such commit.

@@ -10,6 +10,6 @@
 
 **Fix.** A lease counts from before it was asked for. A batch that another has acknowledged over is told so. The cluster also [delivers a lost batch again](../lost-batches.md) by itself, which covers a suspended machine's clock and the clients of 0.7.0.
 
-**Tests.** `test_a_lease_counts_from_when_it_was_asked_for` in `test_feeds.py`, and in `FeedFaultsTest`, `aBatchThatAnotherHasAcknowledgedOverIsToldSoThoughItHadTheLease` and `oneThatIsClosedComesAgainFromBeforeThePause`. Java's own count was checked only with the tester's program.
+**Tests.** `test_a_lease_counts_from_when_it_was_asked_for` in `test_feeds.py`, and in `FeedFaultsTest`, `aBatchThatAnotherHasAcknowledgedOverIsToldSoThoughItHadTheLease` and `oneThatIsClosedComesAgainFromBeforeThePause`. Java's is `FeedReadersTest.aLeaseCountsFromWhenItWasAskedFor`.
 
 **Cost.** A reader that has waited over 9 s for its rows asks once more before its first change.

@@ -165,10 +165,13 @@ def test_a_second_reader_waits_for_the_first(cluster, store, row):
 
 
 PAUSED_READER = """
-import json, sys, lhstore
+import json, sys, time, lhstore
 with lhstore.connect(sys.argv[1], timeout=120) as store, store.feed(sys.argv[2]).read() as batch:
     changes = batch.changes(row_prefix=sys.argv[2])
-    print(json.dumps(next(changes)[0]), flush=True)
+    in_hand, opened_at = next(changes)[0], time.monotonic()
+    while sys.argv[3] == "renewed" and batch._round._lease._asked_at < opened_at:
+        time.sleep(0.05)
+    print(json.dumps(in_hand), flush=True)
     input()
     try:
         next(changes)
@@ -177,10 +180,11 @@ with lhstore.connect(sys.argv[1], timeout=120) as store, store.feed(sys.argv[2])
 """
 
 
-def test_what_a_paused_reader_may_have_overwritten_comes_again(cluster, store, row):
+@pytest.mark.parametrize("lease", ["new", "renewed"])
+def test_what_a_paused_reader_may_have_overwritten_comes_again(cluster, store, row, lease):
     cluster.run("feed", "create", row, "--cluster", cluster.addresses)
     store.transact(lambda tx: [tx.put(row + end, "", b"old") for end in "ab"])
-    command = [sys.executable, "-c", PAUSED_READER, cluster.addresses, row]
+    command = [sys.executable, "-c", PAUSED_READER, cluster.addresses, row, lease]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as reader:
         in_hand = json.loads(reader.stdout.readline())
         reader.send_signal(signal.SIGSTOP)
@@ -191,8 +195,11 @@ def test_what_a_paused_reader_may_have_overwritten_comes_again(cluster, store, r
             reader.send_signal(signal.SIGCONT)
         assert reader.communicate("\n")[0] == "lost\n"
     again = take(store.feed(row), row)
-    # The batch's other key comes too, unless a renewal had told the cluster its snapshot before the pause.
-    assert [change for change in again if change[0] == in_hand or change[1] != b"old"] == [(in_hand, None)]
+    # Until a renewal has told the cluster the batch's snapshot, the feed may go back to before the other key was written.
+    other = (row + "b" if in_hand == row + "a" else row + "a", b"old")
+    if lease == "new" and other in again:
+        again.remove(other)
+    assert again == [(in_hand, None)]
     assert take(store.feed(row), row) == []
 
 

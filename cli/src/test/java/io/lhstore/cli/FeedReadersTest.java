@@ -13,6 +13,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.feed.Feed;
+import io.lhstore.client.feed.PartLostException;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.server.LocalCluster;
 import java.io.BufferedReader;
@@ -177,6 +178,56 @@ class FeedReadersTest {
             assertThat(round.join()).hasSizeLessThan(rows.size() * 3 / 2);
         } finally {
             follower.destroyForcibly();
+        }
+    }
+
+    /** The node is stopped so that the reader can be, while its grant is on the way. */
+    @Test
+    void aLeaseCountsFromWhenItWasAskedFor() throws IOException, InterruptedException {
+        Feed feed = create("asked");
+        put("asked", "1");
+        ProcessBuilder builder = cli.process(List.of()).redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.command().set(builder.command().size() - 1, LateReader.class.getName());
+        builder.command().add(cluster.addresses());
+        Process late = builder.start();
+        try (BufferedReader said = late.inputReader()) {
+            assertThat(said.readLine()).isEqualTo("ready");
+            cluster.pause(1);
+            try {
+                late.getOutputStream().close();
+                Thread.sleep(300);
+                signal(late, "STOP");
+            } finally {
+                cluster.resume(1);
+            }
+            await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> feed.position() != null);
+
+            try (Feed.Batch spare = feed.read()) {
+                assertThat(spare.changes()).hasSize(1);
+                signal(late, "CONT");
+                assertThat(said.readLine()).isEqualTo("no change");
+            }
+        } finally {
+            late.destroyForcibly();
+        }
+    }
+
+    /** Takes one change once its input has ended. */
+    static final class LateReader {
+        private LateReader() {}
+
+        public static void main(String[] addresses) throws IOException {
+            try (Store own = Store.connect(addresses[0])) {
+                Feed feed = own.feed("asked").rowPrefix("asked");
+                feed.read().close();
+                System.out.println("ready");
+                System.in.readAllBytes();
+                try (Feed.Batch batch = feed.read()) {
+                    System.out.println(batch.changes().findFirst());
+                } catch (PartLostException | UnavailableException e) {
+                    System.out.println("no change");
+                }
+            }
         }
     }
 

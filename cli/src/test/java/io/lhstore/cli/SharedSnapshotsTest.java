@@ -17,30 +17,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits from a caller's snapshot whose timestamp is also another transaction's start or commit. */
+@ParameterizedClass(name = "upgraded: {0}")
+@ValueSource(booleans = {false, true})
 class SharedSnapshotsTest {
     @TempDir
     static Path folder;
 
     private static LocalCluster cluster;
+    private static OlderNode older;
     private static Store store;
 
-    @BeforeAll
-    static void start() {
-        cluster = LocalCluster.at(folder.resolve("cluster"))
-                .up(LocalCluster.Options.forTests().nodes(1).replicas(1).buckets(4));
+    @Parameter
+    boolean upgraded;
+
+    @BeforeParameterizedClassInvocation
+    static void start(boolean upgraded) {
+        cluster = LocalCluster.at(folder.resolve("cluster-" + upgraded));
+        older = new OlderNode(() -> cluster.listenAddress(1));
+        var options =
+                LocalCluster.Options.forTests().nodes(1).replicas(1).loops(1).buckets(4);
+        cluster.up(upgraded ? options : options.advertise(_ -> older.address));
         store = cluster.builder().connect();
     }
 
-    @AfterAll
+    @AfterParameterizedClassInvocation
     static void stop() {
         store.close();
         cluster.close();
+        older.close();
     }
 
     @Test

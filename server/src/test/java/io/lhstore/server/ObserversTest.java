@@ -16,11 +16,13 @@ import io.lhstore.client.recipes.Combiner;
 import io.lhstore.client.testing.Crashes;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -170,6 +172,32 @@ class ObserversTest {
                     .hasSameSizeAs(keys)
                     .allMatch(runs -> runs.length == 1);
             assertThat(observers.pending(after)).isEmpty();
+        }
+    }
+
+    @Test
+    void aPendingNotificationWhoseCheckFailsIsNotPassedOver() {
+        List<String> names = List.of("first", "second");
+        names.forEach(name -> observers.define(name, "twice"));
+        write(tx -> tx.put(Key.of("watched", "twice"), VALUE));
+        AtomicBoolean isOut = new AtomicBoolean();
+        LongSupplier patience = () -> {
+            if (isOut.get()) {
+                throw new UnavailableException("an outage");
+            }
+            return Long.MAX_VALUE;
+        };
+
+        try (Store failing = cluster.builder().patience(patience).connect();
+                Snapshot snapshot = failing.snapshot()) {
+            Iterator<Observers.Notification> pending =
+                    failing.observers().pending(snapshot).iterator();
+            String first = pending.next().observer();
+            isOut.set(true);
+            assertThatThrownBy(pending::next).hasMessage("an outage");
+            isOut.set(false);
+
+            assertThat(List.of(first, pending.next().observer())).hasSameElementsAs(names);
         }
     }
 
