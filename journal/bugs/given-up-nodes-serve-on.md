@@ -12,4 +12,7 @@
 
 **Test.** `GenerationFaultsTest.soTheyDoIfEveryNodeThatTheyKnowHasGone`, which failed without the fix.
 
-**Cost.** In each period of reports, a given-up address is drawn by at most about four nodes, however large the cluster is. Given-up nodes still serve until a call reaches them.
+**Cost.** In each period of reports, a given-up address is drawn by at most about four nodes, however large the cluster is.
+
+**Still open.** Given-up nodes serve until a call reaches them. If the two sides stay cut off from each other, a client that can reach both uses the one that answers first, until it happens to call the other (`aNewClientThatReachesBothSidesTakesTheNewer`, expected to fail).
+A fix must hold a new client's first answers until its other addresses have answered or timed out. That adds handshakes to every start, or at least to each while any node is down, and a wait for each silent address. It was not built.

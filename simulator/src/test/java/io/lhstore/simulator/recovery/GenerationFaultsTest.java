@@ -10,6 +10,7 @@ import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -300,6 +302,23 @@ class GenerationFaultsTest extends Script {
         assertThat(cluster.host(cluster.layout.replicas(Groups.ORACLE).getFirst())
                         .isUp())
                 .isFalse();
+    }
+
+    @KnownIssue("the generations of new clients")
+    void aNewClientThatReachesBothSidesTakesTheNewer() {
+        controlNodes = 3;
+        start(6, 1);
+        List<Host> givenUp = selfSufficient();
+        part(givenUp);
+        begin(rest(givenUp).getFirst(), 77, givenUp);
+        seconds(10);
+
+        List<Long> generations = IntStream.range(0, 10)
+                .mapToObj(_ -> client(impatient(3000)))
+                .map(client -> await(on(client, () -> client.engine.timestamp().handle((_, _) -> client.known.id()))))
+                .toList();
+
+        assertThat(generations).as("the generations of new clients").containsOnly(77L);
     }
 
     @Test
