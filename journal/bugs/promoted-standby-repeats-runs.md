@@ -8,7 +8,7 @@
 
 **Cause.** A standby keeps notifications as plain rows, and the promotion makes them pending. In the first case the survivor had no observers, so the recovery saw nothing to park. In the second, nothing asked for parking at all.
 
-**Fix.** A rebuilt bucket also parks if only the cluster has observers. A bucket that opens with an older snapshot parks as a refilled one does. Parking begins only once the promotion has made all notifications pending, and no run begins until it has ended.
+**Fix.** A rebuilt bucket also parks if only the cluster has observers. A bucket that opens with an older snapshot parks as a refilled one does. Parking begins only once the promotion has made all notifications pending, and no run begins until it has ended. `recover` waits for as long as either gets on.
 
 **Test.** `RecoveredStandbyTest.aStaleBucketParksItsNotifications` and `soDoesOneWhoseSurvivorHasMissedThePromotion`, which failed without the fix.
 

@@ -16,4 +16,4 @@ An older command that reaches only older nodes still begins a recovery by their 
 
 **Test.** `RecoveryInUpgradeTest`, from levels 6 and 7, with and without the control group. Its tests of the two refusals failed without the fix.
 
-**Cost.** The operator restarts the remaining old nodes first, and can't go back to the old release afterwards.
+**Cost.** The operator restarts the remaining old nodes first, and can't go back to the old release afterwards. Writes from before level 7 don't say which other rows they touched, so those from about the retention time before the loss can all be in doubt: on real processes, an intact key was refused for that.

@@ -34,7 +34,7 @@ final class ParkedNotifications {
 
     /** Waits until no bucket has more to park or to count, for as long as they get on. */
     SortedMap<String, Long> count() {
-        SortedMap<String, Long> last = null;
+        Progress last = null;
         for (long changedAt = 0; ; Threads.pause(PAUSE_MILLIS)) {
             Table table = driver.awaitInTime(engine -> new Orders(engine, driver.timeoutMillis()).header());
             if (table.getObservers().getObserversList().stream()
@@ -48,13 +48,26 @@ final class ParkedNotifications {
             if (!moreMayCome
                     && survey.stream().noneMatch(bucket -> bucket.getEstimated() || bucket.getVersion() < version)) {
                 return counts;
-            } else if (!counts.equals(last)) {
-                last = counts;
+            }
+            Progress progress = new Progress(counts, promoted(survey));
+            if (!progress.equals(last)) {
+                last = progress;
                 changedAt = System.nanoTime();
             } else if (isOverdue(changedAt)) {
                 throw new UnavailableException("a recovery or a refill has yet to park all: see `lhstore status`");
             }
         }
+    }
+
+    /** A promoted bucket parks only once it has made all its notifications pending, which may take long. */
+    private record Progress(SortedMap<String, Long> parked, long promoted) {}
+
+    private static long promoted(List<BucketBacklog> survey) {
+        return survey.stream()
+                .filter(BucketBacklog::getPromoting)
+                .flatMap(bucket -> bucket.getObserversList().stream())
+                .mapToLong(BucketBacklog.Observer::getPending)
+                .sum();
     }
 
     private static SortedMap<String, Long> sum(List<BucketBacklog> survey) {
