@@ -12,4 +12,6 @@
 
 **Test.** `DoubtsBesideOtherWorkFaultsTest.theRowThatLostItsWriteIsRefusedUntilItIsWritten` failed without it. So did `anUndecidedTransactionsLostWriteIsRefusedToo`.
 
+Seeds check it too, and seed 81 caught the plant `doubt-serves-lost-half`.
+
 **Cost.** A footprint has 20 bits of a position, so about one row in a million is refused with each such row. A transaction of 0.6.0 names the whole lost range. Scans there, and the erasure of deleted keys' names, wait for `keep --all`.

@@ -15,6 +15,7 @@ import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -46,6 +47,9 @@ public final class Rescuer implements NodeLink {
 
     public final List<Loss> rebuilt = new ArrayList<>();
     public final List<Casualty> casualties = new ArrayList<>();
+
+    /** The ranges that any list of doubts has named. */
+    public final RangeSet stale = new RangeSet();
 
     public final Recovery recovery;
 
@@ -107,7 +111,7 @@ public final class Rescuer implements NodeLink {
     /** As {@code doubts}. */
     public List<KeyInDoubt> doubts(long snapshot) {
         List<KeyInDoubt> keys = new ArrayList<>();
-        recovery.doubts().list(snapshot, keys::add, range -> {});
+        recovery.doubts().list(snapshot, keys::add, stale::add);
         return keys;
     }
 

@@ -367,7 +367,7 @@ public final class Simulation {
     private void serveAgain(Rescuer rescuer, Restorer restorer, LossCheck losses) {
         awaitRest();
         restorer.openEmpty();
-        rescuer.showDoubts(losses::noteDoubts);
+        rescuer.showDoubts((snapshot, keys) -> losses.noteDoubts(snapshot, keys, rescuer.stale));
         rescuer.keepAll();
         rescuer.writeEverywhere();
         awaitRest();

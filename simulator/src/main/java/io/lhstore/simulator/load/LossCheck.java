@@ -7,6 +7,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
@@ -96,6 +97,7 @@ public final class LossCheck {
     /** What the operator was shown at {@link #listedAt}. */
     private final Map<ByteString, KeyInDoubt> doubts = new HashMap<>();
 
+    private RangeSet stale = new RangeSet();
     private long listedAt;
 
     public LossCheck(Cluster cluster) {
@@ -105,7 +107,8 @@ public final class LossCheck {
     }
 
     /** The keys in doubt at a snapshot from after all recoveries and refills. */
-    public void noteDoubts(long snapshot, List<KeyInDoubt> listed) {
+    public void noteDoubts(long snapshot, List<KeyInDoubt> listed, RangeSet ranges) {
+        stale = ranges;
         listedAt = snapshot;
         listed.forEach(doubt -> doubts.put(doubt.key().encoded(), doubt));
         listed.forEach(doubt -> cluster.world.count("keys in doubt as " + doubt.cause(), 1));
@@ -326,6 +329,7 @@ public final class LossCheck {
         boolean listed =
                 !torn && rollbacksOf(writer, _ -> true).anyMatch(stranded -> isInDoubt(writer, stranded.getPrimary()));
         checkDoubts(writer, torn && !missing.isEmpty(), checked);
+        checkLostHalf(writer, missing);
         for (ByteString key : missing) {
             String what = FrameText.key(key) + " of " + writer.start;
             Violation.unless(
@@ -363,6 +367,20 @@ public final class LossCheck {
             Violation.unless(
                     !wasDropped || newestStart > writer.start,
                     () -> "rolled back, and not refused: " + FrameText.key(key) + " of " + writer.start);
+        }
+    }
+
+    /** If one half is listed, the other must be refused. After several recoveries, an operator may have kept it in between. */
+    private void checkLostHalf(Transaction writer, List<ByteString> missing) {
+        boolean shows = writer.writes.keySet().stream()
+                .map(doubts::get)
+                .anyMatch(doubt ->
+                        doubt != null && doubt.cause() == KeyInDoubt.Cause.TORN && doubt.transaction() == writer.start);
+        for (ByteString key : shows && plans.size() == 1 ? missing : List.<ByteString>of()) {
+            cluster.world.count("lost halves checked", 1);
+            Violation.unless(
+                    KeyKind.of(key) != KeyKind.USER || doubts.containsKey(key) || stale.contains(Keys.position(key)),
+                    () -> "lost, and not refused: " + FrameText.key(key) + " of " + writer.start);
         }
     }
 

@@ -183,20 +183,19 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
     @ParameterizedTest(name = "the newer backup is used first: {0}")
     @ValueSource(booleans = {false, true})
     void aBackupsKeyIsRefusedIfAnotherBucketLacksItsTime(boolean newerFirst) {
-        start(BUCKETS, BUCKETS);
-        write("old", LOG, PAGE, OLDER);
-        Backup older = backUp();
-        write("new", LOG, PAGE);
-        Backup newer = backUp();
-        for (int bucket : newerFirst ? List.of(1, 0) : List.of(0, 1)) {
-            lose(bucket);
-            refill(bucket, bucket == 0 ? older : newer);
-        }
+        refillFromTwoBackups(newerFirst);
 
         assertThat(verdicts(List.of(PAGE))).containsExactly(IN_DOUBT);
         assertThat(new Rescuer(cluster).doubts(timestamp()))
                 .anyMatch(doubt -> doubt.cause() == KeyInDoubt.Cause.STALE && isOfPage(doubt));
         assertThat(verdicts(List.of(OLDER))).containsExactly(newerFirst ? IN_DOUBT : "old");
+    }
+
+    @KnownIssue("the key that lost its write")
+    void soIsItsOtherHalf() {
+        refillFromTwoBackups(true);
+
+        assertThat(verdicts(List.of(LOG))).as("the key that lost its write").containsExactly(IN_DOUBT);
     }
 
     @Test
@@ -251,6 +250,18 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
         world.await(600 * SECOND, () -> cluster.layout.safePoint() > last ? null : "clean-up waits");
         seconds(120);
         refill(0, backup);
+    }
+
+    private void refillFromTwoBackups(boolean newerFirst) {
+        start(BUCKETS, BUCKETS);
+        write("old", LOG, PAGE, OLDER);
+        Backup older = backUp();
+        write("new", LOG, PAGE);
+        Backup newer = backUp();
+        for (int bucket : newerFirst ? List.of(1, 0) : List.of(0, 1)) {
+            lose(bucket);
+            refill(bucket, bucket == 0 ? older : newer);
+        }
     }
 
     private void tear() {
