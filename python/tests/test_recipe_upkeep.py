@@ -40,6 +40,12 @@ def test_an_observer_gains_the_recipes_and_keeps_its_notifications(store, row, o
     eventually(lambda: store.observers.backlog(observer) == 2)
 
 
+@pytest.mark.parametrize("end", ["#index/page/2", "#index//0", "#index/" * 1000 + "/7"], ids=len)
+def test_an_observer_hears_of_a_page_that_is_only_named_like_a_term(store, row, observer, end):
+    store.transact(lambda tx: (tx.put("https://a/" + end, row, b""), tx.put("https://b/", row, b"")))
+    eventually(lambda: store.observers.backlog(observer) == 2)
+
+
 def test_a_queue_with_items_is_refused_even_if_the_default_would_find_them(store, row):
     queue = DueQueue(store, row, 4)
     store.transact(lambda tx: queue.add(tx, b"", 0))

@@ -26,6 +26,7 @@ from lhstore._encoding import (
 from lhstore._errors import ConflictError, RefusedError, TooOldError, UnavailableError
 from lhstore._handle import Handle
 from lhstore._listing import Listing, OwnWrites
+from lhstore._lookalikes import count_rows
 from lhstore._net._cluster import Cluster, RecoveredError, back_off, failure
 from lhstore._notices import OBSERVERS_ROW, key_name
 from lhstore._parts import Fetch, Part, Stretch
@@ -45,6 +46,7 @@ _ROWS_FOR_PERMIT = 16
 
 _COUNTS_LEVEL = 7
 _ROW_MARKS_LEVEL = 7
+_VOUCHERS_LEVEL = 8
 _READ_KEYS = 1024
 _PARALLEL_READS = 8
 #: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
@@ -315,6 +317,8 @@ class Attempt:
             while self.last_steps:
                 await self.last_steps.popitem()[1](self, deadline)
             start = self._start or await self.start(deadline)
+            if terms := [key for key in self._writes.values if b"#index/" in key[0]]:
+                await self._vouch(terms, deadline)
             self._open_writes()
             self._ended = True
             self.beaten = False
@@ -325,6 +329,21 @@ class Attempt:
             raise
         finally:
             self.close()
+
+    async def _vouch(self, terms: list[Key], deadline: float) -> None:
+        """Observers pass over a key that is named like an index's term, unless its writer finds no such index."""
+        for key in terms if self._cluster.level >= _VOUCHERS_LEVEL else ():
+            counts = count_rows(key[0])
+            # Where the store refuses to say, the key is left to its name.
+            with contextlib.suppress(RefusedError):
+                if counts and not await self._has_any_count(counts, deadline):
+                    self._open_writes().trigger(None, key)
+
+    async def _has_any_count(self, rows: list[bytes], deadline: float) -> bool:
+        for row in rows:
+            if self._writes.values.get(key_of((row, b"rows"))) or await self.get_once((row, b"rows"), deadline):
+                return True
+        return False
 
     async def finish(self) -> None:
         """After a transaction's function, which need not have used it."""

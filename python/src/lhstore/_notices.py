@@ -45,9 +45,9 @@ def key_name(key: Key) -> dict[str, Any]:
     return {"table": table, "row": row, "column": column} if table else {"row": row, "column": column}
 
 
-def trigger(observer: str, key: Key) -> Key:
-    """It has yet to be `stamped`."""
-    about, name = encoded(key), checked_name(observer).encode()
+def trigger(observer: str | None, key: Key) -> Key:
+    """It has yet to be `stamped`. With no observer, it vouches that the key is only named like an index's term."""
+    about, name = encoded(key), b"" if observer is None else checked_name(observer).encode()
     return OBSERVERS_ROW, b"".join((about[:8], _INTERNAL_ROW, b"T", len(name).to_bytes(), name, about[8:], bytes(8)))
 
 

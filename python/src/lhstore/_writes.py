@@ -65,7 +65,7 @@ class Writes:
         for mark in row_marks(row):
             self._write(mark, None)
 
-    def trigger(self, observer: str, key: Key) -> None:
+    def trigger(self, observer: str | None, key: Key) -> None:
         unstamped = trigger(observer, key)
         if unstamped not in self.values:
             self._write(unstamped, None)

@@ -7,8 +7,7 @@ from collections.abc import Callable
 from lhstore._attempt import Attempt
 from lhstore._columns import Columns
 from lhstore._errors import Error
-
-MOST_ROWS = 1024
+from lhstore._lookalikes import MOST_ROWS
 
 #: An index's named groups can be anywhere, and a large store takes hours to pass.
 _SCAN_SECONDS = 2.0

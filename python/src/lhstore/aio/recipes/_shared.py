@@ -12,8 +12,9 @@ from lhstore._attempt import Attempt
 from lhstore._columns import Columns, MergedRows
 from lhstore._encoding import Name, encode
 from lhstore._errors import LimitError, RefusedError
+from lhstore._lookalikes import MOST_ROWS
 from lhstore.aio._store import Store
-from lhstore.aio.recipes._leftovers import MOST_ROWS, Leftovers
+from lhstore.aio.recipes._leftovers import Leftovers
 
 LONG = range(-(1 << 63), 1 << 63)
 

@@ -10,14 +10,20 @@ import io.lhstore.client.Observers;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Sweep;
+import io.lhstore.client.admin.Sweeps;
 import io.lhstore.client.recipes.Combiner;
 import io.lhstore.client.recipes.DueQueue;
 import io.lhstore.client.recipes.Index;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Limits;
 import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.AfterEach;
@@ -153,6 +159,54 @@ class SparedRecipesTest {
 
         await().until(() -> observers.backlog("mirror") == 2);
         assertThat(observers.definitions()).singleElement().matches(Observers.Definition::withRecipes);
+    }
+
+    @Test
+    void aPageThatIsOnlyNamedLikeATermIsObservedAndSwept() {
+        Key longest = Key.of("h".repeat(Limits.ROW_BYTES - 9) + "#index//0", "content");
+        List<Key> pages = List.of(Key.of("https://a/#index/page/2", "content"), longest);
+        Sweeps sweeps = store.admin().sweeps();
+        Sweep.Task rewind = Sweep.Task.rewind(
+                store.admin().holds().create("empty", Duration.ofHours(1)).timestamp());
+        store.observers().define("parse", "content");
+
+        for (Sweep.Task task : List.of(rewind, Sweep.Task.delete())) {
+            commit(tx -> {
+                pages.forEach(page -> tx.put(page, VALUE));
+                words.group("en").put(tx, "contents", VALUE);
+            });
+            assertThat(observed("parse")).containsExactlyInAnyOrderElementsOf(pages);
+
+            Sweep swept = sweeps.run(task.columnPrefix("content"));
+
+            assertThat(swept.keys()).isEqualTo(2);
+            assertThat(swept.recipesLeft()).containsExactly("words#index");
+            assertThat(observed("parse")).containsExactlyInAnyOrderElementsOf(pages);
+            assertThat(terms()).containsExactly("contents");
+        }
+    }
+
+    @KnownIssue("the notified keys")
+    void anImportedPageThatIsOnlyNamedLikeATermIsObserved() throws IOException {
+        store.observers().define("parse", "content");
+        Path lines = Files.writeString(
+                folder.resolve("pages.jsonl"),
+                "{\"row\":\"https://a/#index/page/2\",\"column\":\"content\",\"value\":\"v\"}\n");
+        new Cli(folder, cluster.addresses()).run("import", lines.toString()).ok();
+        List<Key> notified = observed("parse");
+
+        store.admin().sweeps().run(Sweep.Task.backfill("parse"));
+
+        assertThat(observed("parse")).hasSize(1);
+        assertThat(notified).as("the notified keys").hasSize(1);
+    }
+
+    private List<Key> observed(String observer) {
+        List<Key> keys = new CopyOnWriteArrayList<>();
+        try (var _ = store.observers().run(observer, 2, (_, key) -> keys.add(key))) {
+            store.observers().awaitIdle(Duration.ofMinutes(1));
+        }
+        return keys.stream().distinct().toList();
     }
 
     private LocalCluster up(String name) {

@@ -34,6 +34,18 @@ public final class Notices {
                 key.substring(Keys.POSITION_BYTES).concat(bytes(start)));
     }
 
+    /**
+     * A trigger with no observer's name. It vouches that the key which its transaction writes is only named like a
+     * {@linkplain RecipeKeys#isTerm term}, and so notifies the observers that would pass over it.
+     */
+    public static ByteString voucher(ByteString key, long start) {
+        return trigger("", key, start);
+    }
+
+    public static boolean isVoucher(ByteString key) {
+        return KeyKind.of(key) == KeyKind.TRIGGER && restAt(key) == NAME_AT;
+    }
+
     public static ByteString page(long firstPosition, String observer, long number) {
         return encode(firstPosition, KeyKind.PAGE, observer, bytes(number));
     }

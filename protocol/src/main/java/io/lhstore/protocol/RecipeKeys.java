@@ -5,14 +5,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The keys in which indexes, queues and combiners keep their data. Their names are not the user's choice, so a sweep or an
  * observer that matches one does so by accident, unless it asks for them.
  *
- * <p>They are told by their names alone, since every release's clients write them as ordinary keys, and since replicas
- * must agree without reading another bucket. A counter's keys are not among them: its row is the user's, under any name. All are in the default table.
+ * <p>This class has only their names to go by, since replicas must agree without reading another bucket. But a term may
+ * have any column, and a stranger may choose a row. So whoever can read asks whether that index {@linkplain #countsOf exists}.
+ * A counter's keys are not among them: its row is the user's, under any name. All are in the default table.
  */
 public final class RecipeKeys {
     /** From here on, observers spare them, and a sweep or an observer can ask for them. */
@@ -22,6 +24,9 @@ public final class RecipeKeys {
     public static final int MOST_NAMED = 8;
 
     private static final int LONGEST_NAMED = 128;
+    /** So many places in a row are tried as the end of an index's name. */
+    private static final int MOST_NAMES = 4;
+
     private static final int MOST_DIGITS = 4;
     private static final ByteString INDEX = ByteString.copyFromUtf8(RowCounts.INDEX);
     private static final ByteString INDEX_COPY = ByteString.copyFromUtf8(RowCounts.INDEX_COPY);
@@ -34,6 +39,34 @@ public final class RecipeKeys {
     /** For most keys it looks at two bytes, and allocates nothing. */
     public static boolean includes(ByteString key) {
         return namingLength(key) != 0;
+    }
+
+    /** Takes any valid key. Whether it is named like a term of an index. */
+    public static boolean isTerm(ByteString key) {
+        return includes(key)
+                && KeyKind.of(key) == KeyKind.USER
+                && !countsOf(key).isEmpty();
+    }
+
+    /**
+     * The {@link RowCounts} of the indexes that a term in this key's row could belong to. If the store has none of them, it
+     * is a <i>lookalike</i>, and an ordinary key.
+     */
+    public static List<ByteString> countsOf(ByteString key) {
+        int numberAt = numberAt(key);
+        if (numberAt == Keys.HEADER_BYTES + Keys.rowLength(key)
+                || key.byteAt(numberAt - 1) != '/'
+                || isItem(key, numberAt)) {
+            return List.of();
+        }
+        return IntStream.range(Keys.HEADER_BYTES, numberAt - INDEX_ROWS.size())
+                .filter(at -> has(key, at, INDEX_ROWS))
+                .limit(MOST_NAMES)
+                .mapToObj(at -> key.substring(Keys.HEADER_BYTES, at))
+                .flatMap(name -> Stream.of(name.concat(INDEX), name.concat(INDEX_COPY)))
+                .filter(row -> row.size() <= Limits.ROW_BYTES)
+                .map(row -> Keys.encode(row.toByteArray(), Keys.utf8(RowCounts.COLUMN)))
+                .toList();
     }
 
     /** Whether it is the key of a recipe that this prefix of its row is too short to name. */
@@ -78,10 +111,8 @@ public final class RecipeKeys {
         } else if (!isRowNumber(key, numberAt, rowEnd)) {
             return 0;
         }
-        int queueAt = numberAt - QUEUE_ROWS.size();
-        if (has(key, queueAt, QUEUE_ROWS)
-                && ITEM.matcher(key.substring(rowEnd).toString(ISO_8859_1)).matches()) {
-            return queueAt + 1 - Keys.HEADER_BYTES;
+        if (isItem(key, numberAt)) {
+            return numberAt - QUEUE_ROWS.size() + 1 - Keys.HEADER_BYTES;
         }
         // The group lies between, and may be empty.
         for (int at = Keys.HEADER_BYTES; at + INDEX_ROWS.size() < numberAt; at++) {
@@ -90,6 +121,11 @@ public final class RecipeKeys {
             }
         }
         return 0;
+    }
+
+    private static boolean isItem(ByteString key, int numberAt) {
+        return has(key, numberAt - QUEUE_ROWS.size(), QUEUE_ROWS)
+                && ITEM.matcher(new String(Keys.column(key), ISO_8859_1)).matches();
     }
 
     private static int countsNamingLength(ByteString key, int rowEnd) {

@@ -9,6 +9,7 @@ import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,21 @@ class RecipeKeysTest {
 
         assertThat(new Deletions(List.of(rewind)).lessRewinds(deletion.build(), 0))
                 .anyMatch(left -> Deletions.took(left, key("words#index//0", "term"), 15));
+    }
+
+    @Test
+    void aRecoveryDoesNotTakeACountersOlderAdditionsForExpired() {
+        long now = Timestamps.ofMillis(1_800_000_000_000L);
+        ByteString addition = Keys.encode(
+                Keys.utf8("host"), ByteBuffer.allocate(16).putLong(now).array());
+        SweepTask.Builder task = SweepTask.newBuilder().setRowPrefix(copyFromUtf8("h"));
+        SweepPlan deletion = Deletions.reach(task.build(), now + 2, List.of());
+        SweepPlan rule = Deletions.reach(task.setName("idle").build(), now + 2, List.of());
+
+        assertThat(Deletions.took(deletion, addition, now + 1)).isTrue();
+        assertThat(Deletions.took(rule, addition, now + 1)).isFalse();
+        assertThat(Deletions.took(rule, key("host", "sixteen letters."), now + 1))
+                .isTrue();
     }
 
     private static SweepTask rewind(String rowPrefix) {

@@ -3,6 +3,7 @@ package io.lhstore.cli.bulk;
 import io.lhstore.backup.archive.Tasks;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Store;
+import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.protocol.Keys;
 import java.io.IOException;
 import java.time.Duration;
@@ -130,6 +131,7 @@ final class Loader implements AutoCloseable {
     private Batch write(Batch batch) {
         long began = System.nanoTime();
         store.transact(tx -> {
+            ((BlockingTransaction) tx).trustNames();
             batch.written = live == null ? batch.cells : live.without(batch.cells, tx);
             ImportedVersions.makeWay(
                     tx, batch.written, live == null ? bookmark.began() : live.timestamp(), live != null);

@@ -496,6 +496,11 @@ public final class BlockingTransaction implements Transaction {
         this.check = earlier == null || earlier.equals(check) ? check : earlier.andThen(check);
     }
 
+    /** See {@link Writes#trustNames}. */
+    public void trustNames() {
+        writes.trustNames();
+    }
+
     private long awaitCheckedCommit(LongConsumer check) {
         CompletableFuture<Long> chosen = new CompletableFuture<>();
         CompletableFuture<Boolean> verdict = new CompletableFuture<>();

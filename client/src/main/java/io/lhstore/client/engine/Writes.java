@@ -5,6 +5,7 @@ import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Writes {
     private final NavigableMap<ByteString, Optional<ByteString>> values = new TreeMap<>(Keys.ORDER);
     private long bytes;
+    private boolean hasRecipeKeys;
+    private boolean trustsNames;
     private @Nullable ByteString primary;
     private @Nullable Reads reads;
     /** What takes back each write of the {@link #allOrNone} in progress. */
@@ -36,6 +39,18 @@ public final class Writes {
 
     List<RowSpan> readsToCheck() {
         return reads == null ? List.of() : reads.toCheck(values.keySet());
+    }
+
+    /**
+     * The commit does not look for {@link Lookalikes}. A sweep has done so, and an import may write an index's terms before
+     * the keys that tell them apart.
+     */
+    public void trustNames() {
+        trustsNames = true;
+    }
+
+    boolean mayHaveLookalikes() {
+        return hasRecipeKeys && !trustsNames;
     }
 
     public void put(ByteString key, ByteString value) {
@@ -121,6 +136,7 @@ public final class Writes {
         }
         values.put(key, value);
         bytes = newBytes;
+        hasRecipeKeys |= RecipeKeys.includes(key);
     }
 
     private static int size(Optional<ByteString> value) {

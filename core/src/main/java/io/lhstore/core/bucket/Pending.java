@@ -228,14 +228,14 @@ public final class Pending implements BucketListener {
         if (observers.getObserversCount() == 0) {
             return;
         }
-        if (!KeyKind.of(key).isInternal()) {
+        if (!KeyKind.of(key).isInternal() || Notices.isVoucher(key)) {
             List<String> notified = new ArrayList<>();
             for (ObserverDefinition observer : observers.getObserversList()) {
                 if (observes(observer, key) && wasDefinedAt(observer.getName(), commit)) {
                     notified.add(observer.getName());
                 }
             }
-            changed(key, notified, commit);
+            changed(Notices.subjectOrSelf(key), notified, commit);
         } else if (!KeyKind.of(key).notifies()) {
             ran(key, start, commit);
         } else if (isDefined(Notices.observer(key))
@@ -252,7 +252,7 @@ public final class Pending implements BucketListener {
     private void committedBeforeDrop(ByteString key, long commit) {
         boolean internal = KeyKind.of(key).isInternal();
         List<ShelfState.Change> drops = shelf.history().dropsAfter(commit).stream()
-                .filter(drop -> internal
+                .filter(drop -> (internal && !Notices.isVoucher(key))
                         ? KeyKind.of(key).notifies()
                                 && Notices.observer(key)
                                         .equals(drop.getDefinition().getName())
@@ -487,13 +487,18 @@ public final class Pending implements BucketListener {
         return false;
     }
 
-    /** Replicas of feature level 3 notify of a stand-in, and all must do the same. */
-    private boolean observes(ObserverDefinition observer, ByteString key) {
+    /**
+     * Whether a commit of that user's key or voucher notifies it. Replicas of feature level 3 notify of a stand-in, and all
+     * must do the same.
+     */
+    private boolean observes(ObserverDefinition observer, ByteString written) {
+        boolean isVoucher = Notices.isVoucher(written);
+        ByteString key = isVoucher ? Notices.subject(written) : written;
         return observer.hasColumnPrefix()
                 && Keys.table(key) == observer.getTable().getId()
                 && Keys.columnStartsWith(key, observer.getColumnPrefix())
                 && !(shelf.isInUse() && KeyKind.of(key) == KeyKind.STAND_IN)
-                && !(RecipeKeys.includes(key) && ObserverDefinitions.sparesRecipes(observers, observer));
+                && isVoucher == (RecipeKeys.includes(key) && ObserverDefinitions.sparesRecipes(observers, observer));
     }
 
     /** Nothing leaves the memory here: the leader may have let a run take its lock, further on in the log. */

@@ -138,7 +138,7 @@ public final class BucketJobs implements Pending.Watcher {
     public boolean refuses(Call prewrite) {
         ByteString key = prewrite.request().getKey();
         KeyKind kind = KeyKind.of(key);
-        if (!kind.notifies() && !kind.isRun()) {
+        if ((!kind.notifies() && !kind.isRun()) || Notices.isVoucher(key)) {
             return false;
         }
         if (kind.notifies()) {

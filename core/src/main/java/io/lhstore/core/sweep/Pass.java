@@ -316,6 +316,11 @@ final class Pass {
             return job;
         }
 
+        @Override
+        public int featureLevel() {
+            return context.layout.featureLevel();
+        }
+
         /** A recovery has ended all that started before it. */
         @Override
         public long after() {

@@ -12,6 +12,9 @@ public interface SweepStep {
 
     long job();
 
+    /** The cluster's. */
+    int featureLevel();
+
     /** Its transaction starts above this. */
     long after();
 

@@ -1,6 +1,7 @@
 package io.lhstore.protocol.table;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.CounterColumns;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -329,7 +330,8 @@ public final class Deletions {
     /** Whether a deletion that has ended leaves nothing of the value that the key got at that commit. */
     public static boolean took(SweepPlan deletion, ByteString key, long commit) {
         return (commit < deletion.getTimestamp() || deletion.getRefillsList().contains(commit))
-                && SweepPlans.takes(deletion.getTask(), key);
+                && SweepPlans.takes(deletion.getTask(), key)
+                && !(SweepPlans.expires(deletion.getTask()) && CounterColumns.isAddition(key, commit));
     }
 
     /** Whether the refill does not load that key. The commit is the one in the backup, or 0 if that is unknown. */

@@ -61,6 +61,9 @@ public final class FeatureLevel {
     /** From here on, a recovery parks the notifications of the runs that it can't decide, in any bucket. */
     public static final int UNDECIDED_RUNS = 8;
 
+    /** From here on, a writer can vouch that a key which is named like an index's term is an ordinary one. */
+    public static final int VOUCHERS = 8;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

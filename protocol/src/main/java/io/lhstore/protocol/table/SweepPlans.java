@@ -33,6 +33,24 @@ public final class SweepPlans {
         return task.getAction() == SweepTask.Action.EXPIRE && !task.getDryRun();
     }
 
+    /** Whether it takes keys for their age: a rule, its dry run, or the deletion that repeats it and keeps its name. */
+    public static boolean expires(SweepTask task) {
+        return task.getAction() == SweepTask.Action.EXPIRE
+                || (task.getAction() == SweepTask.Action.DELETE
+                        && !task.getName().isEmpty());
+    }
+
+    /** The task as it applies to a key that is known to be no recipe's, whatever its name. */
+    public static SweepTask forLookalikes(SweepTask task) {
+        return task.toBuilder()
+                .setWithRecipes(true)
+                .clearSpared()
+                .addAllSpared(task.getSparedList().stream()
+                        .map(SweepPlans::forLookalikes)
+                        .toList())
+                .build();
+    }
+
     /** Whether it undoes others' writes, so that it counts as begun when it was ordered. */
     public static boolean countsFromOrder(SweepTask task) {
         return task.getAction() == SweepTask.Action.DELETE || task.getAction() == SweepTask.Action.REWIND;

@@ -88,10 +88,10 @@ final class ObserverCheck {
         ByteString key = version.key();
         long start = version.start();
         long commit = version.commit();
-        if (KeyKind.of(key) == KeyKind.STAND_IN || KeyKind.of(key) == KeyKind.TALLY) {
+        if (KeyKind.of(key) == KeyKind.STAND_IN || KeyKind.of(key) == KeyKind.TALLY || Notices.isVoucher(key)) {
             return;
         } else if (!KeyKind.of(key).isInternal()) {
-            if (!Sweeping.isTerm(key) && !Keys.isInNamedTable(key)) {
+            if (!Sweeping.isOfIndex(key) && !Keys.isInNamedTable(key)) {
                 applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
             }
         } else if (KeyKind.of(key) == KeyKind.SHELVED) {

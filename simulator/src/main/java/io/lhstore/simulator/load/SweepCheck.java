@@ -6,6 +6,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.RowCounts;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.Timestamps;
@@ -64,9 +65,9 @@ final class SweepCheck {
         if (SweepMarks.job(key) != 0) {
             marks.computeIfAbsent(key, _ -> new HashSet<>()).add(version.commit());
         }
-        if (Sweeping.owns(key)) {
+        if (Sweeping.owns(key) && !RowCounts.includes(key)) {
             versions.computeIfAbsent(key, _ -> new TreeMap<>()).put(version.commit(), version);
-        } else if (KeyKind.of(key).notifies()) {
+        } else if (KeyKind.of(key).notifies() && !Notices.isVoucher(key)) {
             triggers.computeIfAbsent(Notices.subject(key), _ -> new TreeSet<>()).add(version.commit());
         }
     }
@@ -154,7 +155,7 @@ final class SweepCheck {
                 .build();
         Version last = at(key, snapshot);
         return ScanFilters.accepts(filter, key)
-                && (task.getWithRecipes() || !Sweeping.isTerm(key))
+                && (task.getWithRecipes() || !Sweeping.isOfIndex(key))
                 && last != null
                 && last.commit() < writtenBefore
                 && !Objects.equals(last.value(), wanted(task, key));

@@ -14,6 +14,7 @@ import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowCounts;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -40,6 +41,8 @@ import java.util.function.Function;
 public final class Sweeping {
     private static final ByteString ROWS = ByteString.copyFromUtf8("swept");
     private static final String INDEX_ROW = "#index//0";
+    private static final ByteString INDEX = ByteString.copyFromUtf8("swept3#index");
+    private static final ByteString ROW_COUNT = Keys.encode(INDEX.toByteArray(), Keys.utf8(RowCounts.COLUMN));
 
     private final Cluster cluster;
     private final World world;
@@ -53,6 +56,7 @@ public final class Sweeping {
 
     private int names;
     private boolean calm;
+    private boolean hasRowCount;
     private boolean hasWrittenLast;
 
     public Sweeping(Cluster cluster, Scenario scenario) {
@@ -68,9 +72,9 @@ public final class Sweeping {
         return key.substring(Keys.HEADER_BYTES).startsWith(ROWS);
     }
 
-    /** Whether it is in one of the rows that stand for an index's. No sweep's row prefix names those. */
-    static boolean isTerm(ByteString key) {
-        return ByteString.copyFrom(Keys.row(key)).endsWith(ByteString.copyFromUtf8(INDEX_ROW));
+    /** Whether it is of the one index. Other rows are only named like an index's. No sweep's row prefix names any. */
+    static boolean isOfIndex(ByteString key) {
+        return Keys.rowName(key).startsWith(INDEX);
     }
 
     public void start() {
@@ -111,6 +115,9 @@ public final class Sweeping {
             ByteString key = Keys.encode(
                     Keys.utf8("swept" + row + (row % 4 == 3 ? INDEX_ROW : "")),
                     Keys.utf8(dice.pick(List.of("x", "xy", "y"))));
+            if (isOfIndex(key) && !hasRowCount) {
+                writes.put(ROW_COUNT, ByteString.copyFromUtf8("1"));
+            }
             if (dice.chance(0.15)) {
                 writes.delete(key);
             } else {
@@ -120,7 +127,10 @@ public final class Sweeping {
         attempt(
                 process -> {
                     Txn txn = process.engine.begin();
-                    return txn.start().thenAccept(check::writerStarted).thenCompose(_ -> txn.commit(writes));
+                    return txn.start()
+                            .thenAccept(check::writerStarted)
+                            .thenCompose(_ -> txn.commit(writes))
+                            .thenRun(() -> hasRowCount |= writes.view().containsKey(ROW_COUNT));
                 },
                 () -> {
                     hasWrittenLast = calm;

@@ -36,7 +36,7 @@ final class SourceHistory {
     List<ByteString> triggeredAt(long snapshot) {
         List<ByteString> notices = new ArrayList<>();
         versions.forEach((key, history) -> {
-            if (KeyKind.of(key).notifies() && history.firstKey() < snapshot) {
+            if (KeyKind.of(key).notifies() && !Notices.isVoucher(key) && history.firstKey() < snapshot) {
                 ByteString notice = Notices.notice(Notices.observer(key), Notices.subject(key));
                 if (versions.getOrDefault(notice, new TreeMap<>()).headMap(snapshot).values().stream()
                         .noneMatch(run -> run.start() > history.firstKey())) {

@@ -11,12 +11,14 @@ import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.RowCounts;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.SweepStep;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -24,8 +26,10 @@ import io.lhstore.protocol.wire.ScanFilter;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +147,7 @@ final class SweepSteps {
             SweepPlan plan = step.plan();
             task = plan.getTask();
             txn.startAt(start);
+            writes.trustNames();
             scan.setLimit(step.mostKeys())
                     .setSince(isRewind() ? task.getTo() : 0)
                     .setKeysOnly(!isRewind())
@@ -173,12 +178,12 @@ final class SweepSteps {
         CompletableFuture<Runnable> run() {
             return engine.call(
                             Calls.request(step.from(), start).setChanges(scan).setClient(CLIENT), deadline)
-                    .thenAccept(this::write)
+                    .thenCompose(this::choose)
                     .thenCompose(written -> isLastResort() ? commitInTurn() : commit())
                     .thenApply(committed -> () -> step.succeeded(keys, counted, within(scan.getFilter(), resume)));
         }
 
-        private void write(Response page) {
+        private CompletableFuture<Void> choose(Response page) {
             if (page.getCode() != Response.Code.OK) {
                 throw Engine.failure(page);
             }
@@ -186,13 +191,28 @@ final class SweepSteps {
             if (!step.skipsUndecided()) {
                 page.getGapsList().forEach(step::skipped);
             }
+            List<Response.Entry> due = page.getEntriesList().stream()
+                    .filter(entry -> isRewind() || SweepPlans.covers(step.plan(), entry.getCommit()))
+                    .toList();
+            List<ByteString> terms = due.stream()
+                    .map(Response.Entry::getKey)
+                    .filter(RecipeKeys::isTerm)
+                    .toList();
+            CompletableFuture<List<Response.Entry>> amended = SweepPlans.expires(task)
+                    ? new IdleCounters(txn, writes, step.plan()).amend(due)
+                    : CompletableFuture.completedFuture(due);
+            return amended.thenAcceptBoth(
+                    engine.lookalikes.among(terms, txn::get),
+                    (entries, lookalikes) -> write(page, entries, lookalikes));
+        }
+
+        private void write(Response page, List<Response.Entry> due, Set<ByteString> lookalikes) {
             boolean tallied = step.plan().getTallied() && !task.getDryRun();
-            for (Response.Entry entry : page.getEntriesList()) {
-                if (!isRewind() && !SweepPlans.covers(step.plan(), entry.getCommit())) {
+            for (Response.Entry entry : due) {
+                SweepTask asked = lookalikes.contains(entry.getKey()) ? SweepPlans.forLookalikes(task) : task;
+                if (task.getDropsTable() && entry.getDeleted()) {
                     continue;
-                } else if (task.getDropsTable() && entry.getDeleted()) {
-                    continue;
-                } else if (SweepPlans.leavesToRecipe(task, entry.getKey())) {
+                } else if (SweepPlans.leavesToRecipe(asked, entry.getKey())) {
                     step.leftToRecipe(entry.getKey());
                     continue;
                 } else if (task.getAction() == SweepTask.Action.BACKFILL) {
@@ -200,12 +220,15 @@ final class SweepSteps {
                             tallied
                                     ? SweepMarks.trigger(task.getName(), entry.getKey(), step.job())
                                     : Notices.trigger(task.getName(), entry.getKey(), start));
-                } else if (!SweepPlans.takes(task, entry.getKey())
+                } else if (!SweepPlans.takes(asked, entry.getKey())
                         || (entry.getDeleted() && RowCounts.includes(entry.getKey()))) {
                     continue;
                 } else {
                     boolean restores = isRewind() && !entry.getDeleted();
                     writes.copy(entry.getKey(), restores ? Optional.of(entry.getValue()) : Optional.empty());
+                    if (lookalikes.contains(entry.getKey()) && step.featureLevel() >= FeatureLevel.VOUCHERS) {
+                        writes.delete(Notices.voucher(entry.getKey(), start));
+                    }
                     if (restores) {
                         notifyCombiner(entry.getKey());
                     }
