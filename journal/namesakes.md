@@ -20,7 +20,7 @@ A new table gets its own creation if its name is listed, and otherwise `forgotte
 Forgetting each cleared table at once would have been simplest. But then any scratch table's drop would send a lagging feed of a later, unrelated table back to 0. So entries wait for the lists of changes while there are at most 128.
 Below that, `forgotten_until` is older than anything that the cluster can answer, and nothing is refused in vain. A standby's readers can be further behind, and may be.
 
-A hold of a whole snapshot keeps every later snapshot readable, and a backup of one needs its tables. So such a hold still limits drops to 512. That was left.
+A hold of a whole snapshot keeps every later snapshot readable, and a backup of one needs its tables. So such a hold still limits drops to 512, which `NamesakesTest` has as a known issue. To forget a table under it, the cluster would have to refuse backups of the snapshots in that table's life, whose keys would else come back with no table to delete them.
 
 ## Additions
 
@@ -32,6 +32,12 @@ A Java record's column has its transaction's start, which would tell the two apa
 An id above a node's highest may be news, or foreign. Raising the highest serial with the time would take a change of the placement table for each step, and a new foreign id would still wait.
 Holding the request while the node asks would delay it when the control group is down. So the node answers "retry", asks, and remembers up to 1,024 ids that the control group lacked.
 
-## Not done
+## Who dates a table
 
-`created` and `dropped` are timestamps that the operator's client took just before its order. If a creation is ordered while the drop is still under way, a snapshot from between the two orders and the drop's effect counts as the new table's.
+`created` and `dropped` were first the timestamps that the operator's client took before its order. A create during the drop then [served the old table's last snapshots](bugs/create-during-drop-serves-old-snapshot.md), in 15 of 15 tries.
+
+| option | why not, or why |
+|---|---|
+| The client asks the control group for the name, and then takes its timestamp | That group knows of the drop before the nodes do, and they serve the old table meanwhile. |
+| A second order raises `namesake_until` once the create has returned | A client that dies between the two leaves the gap for good. |
+| **The control group dates both orders, and a create waits for the drop to spread** | It is the same wait as for the drop's answer. Observers were dated that way already. |

@@ -20,8 +20,11 @@ import io.lhstore.protocol.wire.Moment;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StandbyPlan;
+import io.lhstore.protocol.wire.TableOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes administrators' orders, and answers each once the first change that was drafted after it is durable, and has spread. */
@@ -40,6 +43,7 @@ final class OrderDesk {
     private final OrderAnswers answers;
     private final KnownAges ages;
     private final ImportGate imports;
+    private final SpreadingDrops drops;
     private final List<Waiting> undrafted = new ArrayList<>();
     private final List<Waiting> drafted = new ArrayList<>();
     private final List<Call> acknowledgements = new ArrayList<>();
@@ -58,6 +62,7 @@ final class OrderDesk {
         answers = new OrderAnswers(controller.roster, tenure::confirm);
         ages = new KnownAges(layout, tenure);
         imports = new ImportGate(layout, controller.holds, controller.reconfiguration, tenure);
+        drops = new SpreadingDrops(layout, controller.roster.barrier::stored);
     }
 
     Moment moment() {
@@ -85,6 +90,8 @@ final class OrderDesk {
             undrafted.add(new Waiting(call, Response.newBuilder()));
         } else if (order.hasDefineObserver() && controller.catalog.observers().getLastDrop() != 0) {
             defineAfterDrop(call);
+        } else if (order.hasTable()) {
+            dateTableOrder(call);
         } else {
             admit(call);
         }
@@ -110,19 +117,42 @@ final class OrderDesk {
     /** Transactions that committed before the drop may still have locks. */
     private void defineAfterDrop(Call call) {
         AdminRequest order = call.request().getAdmin();
-        long lastDrop = controller.catalog.observers().getLastDrop();
+        admitDated(call, () -> controller.catalog.observers().getLastDrop(), timestamp -> define(order, timestamp));
+    }
+
+    /** Its sender's timestamp may be long past. A new table must be younger than any snapshot that has read its namesake. */
+    private void dateTableOrder(Call call) {
+        TableOrder order = call.request().getAdmin().getTable();
+        if (order.hasCreate() && drops.has(order.getName())) {
+            call.reply(Response.Code.RETRY, "the drop of the table " + order.getName() + " has yet to reach all nodes");
+            return;
+        }
+        admitDated(call, order.hasCreate() ? drops::count : () -> 0, timestamp -> {
+            Response.Builder answer = carryOut(AdminRequest.newBuilder()
+                    .setTable(order.toBuilder().setNow(Math.max(order.getNow(), timestamp)))
+                    .build());
+            if (order.hasDrop() && answer.getCode() == Response.Code.OK) {
+                drops.add(order.getName());
+            }
+            return answer;
+        });
+    }
+
+    /** Carries the order out with a new timestamp, unless a drop has come first meanwhile. */
+    private void admitDated(Call call, LongSupplier lastDrop, LongFunction<Response.Builder> carryOut) {
+        AdminRequest order = call.request().getAdmin();
+        long before = lastDrop.getAsLong();
         Request.Builder one = Request.newBuilder();
         one.getTimestampsBuilder().setCount(1);
         tenure.context().questions.add(new PeerContext.Question(one.build(), tenure.whileLasting(answer -> {
             if (call.isAnswered()) {
                 return;
             }
-            if (answer.getCode() == Response.Code.OK
-                    && lastDrop == controller.catalog.observers().getLastDrop()) {
+            if (answer.getCode() == Response.Code.OK && before == lastDrop.getAsLong()) {
                 undrafted.add(new Waiting(
-                        call, receipts.admit(order, moment(), () -> define(order, answer.getTimestamp()))));
+                        call, receipts.admit(order, moment(), () -> carryOut.apply(answer.getTimestamp()))));
             } else {
-                call.reply(Response.Code.RETRY, "the definition needs a timestamp from after the last drop");
+                call.reply(Response.Code.RETRY, "the order needs a timestamp from after the last drop");
             }
         })));
     }
@@ -216,6 +246,7 @@ final class OrderDesk {
     /** The last draft is applied, or changed nothing. */
     void settle() {
         answers.follow(layout);
+        drops.follow();
         for (Waiting waiting : drafted) {
             // As they are now: another order may undo this one before it has spread.
             addHoldsOrJobs(waiting);

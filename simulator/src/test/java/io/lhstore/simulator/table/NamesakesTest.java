@@ -1,23 +1,31 @@
 package io.lhstore.simulator.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.ScanFilter;
+import io.lhstore.protocol.wire.TableEntry;
+import io.lhstore.protocol.wire.TableOrder;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.script.Hold;
 import io.lhstore.simulator.standby.Sites;
 import io.lhstore.simulator.world.World;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +33,7 @@ import org.junit.jupiter.api.Test;
 @NullMarked
 class NamesakesTest extends TableScript {
     private static final long HOUR_MILLIS = 3_600_000;
+    private static final String CREATES_ON = "the next table is created";
 
     @Test
     void aHoldOnDeletionsDoesNotLimitDropsAndItsChangesAreStillRefused() {
@@ -101,6 +110,66 @@ class NamesakesTest extends TableScript {
         seconds(5);
 
         assertThat(standby.layout.jobs()).noneMatch(ClusterJob::hasSweep);
+    }
+
+    @Test
+    void ordersThatWereLongOnTheirWayAreDatedAsTheyArrive() {
+        start(3, 1);
+        long old = create("pages");
+        long sent = timestamp();
+        seconds(1);
+        long meanwhile = timestamp();
+
+        await(order(TableOrder.newBuilder().setName("pages").setDrop(true).setNow(sent)));
+        await(order(TableOrder.newBuilder().setName("pages").setCreate(true).setNow(sent)));
+
+        assertThat(read(idOf("pages"), meanwhile).getCode()).isEqualTo(Response.Code.TOO_OLD);
+        assertThat(cluster.layout.catalog().at(meanwhile))
+                .as("what a backup of that snapshot has")
+                .filteredOn(Catalog::exists)
+                .map(TableEntry::getId)
+                .containsExactly(old);
+    }
+
+    @Test
+    void aTableIsYoungerThanEverySnapshotThatHasReadItsNamesake() {
+        controlNodes = 3;
+        start(6, 1);
+        long old = create("pages");
+        Hold<PeerMessage> news = hold(
+                        PeerMessage.class, message -> message.getDirective().hasTable())
+                .to(leader(0).port());
+        TableOrder.Builder pages = TableOrder.newBuilder().setName("pages");
+
+        CompletableFuture<?> drop = order(pages.setDrop(true).setNow(timestamp()));
+        until("the drop is recorded", news::hasCaught);
+        CompletableFuture<?> create = order(pages.setCreate(true).setNow(timestamp()));
+        world.run(100 * World.MILLI);
+        long meanwhile = timestamp();
+        assertThat(read(old, meanwhile).getCode()).isEqualTo(Response.Code.OK);
+        news.release();
+        await(drop);
+        await(create);
+
+        assertThat(read(idOf("pages"), meanwhile).getCode()).isEqualTo(Response.Code.TOO_OLD);
+    }
+
+    @KnownIssue(CREATES_ON)
+    void aHoldOfAWholeSnapshotDoesNotLimitDropsEither() {
+        retentionMillis = 2000;
+        start(3, 1);
+        keep(timestamp(), false);
+        for (int i = 0; i < 512; i++) {
+            create("scratch" + i);
+            drop("scratch" + i);
+        }
+        seconds(10);
+
+        assertThat(catchThrowable(() -> create("pages"))).as(CREATES_ON).isNull();
+    }
+
+    private Response read(long table, long snapshot) {
+        return await(ask(leader(0), getAt(Recorded.in(table) + "row/", snapshot)));
     }
 
     private void keep(long timestamp, boolean deletionsOnly) {

@@ -10,6 +10,7 @@ import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.script.LostSweepsScript;
 import io.lhstore.simulator.world.Hardware;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
 
@@ -18,6 +19,10 @@ import org.jspecify.annotations.NullMarked;
 abstract class TableScript extends LostSweepsScript {
     long create(String name) {
         give(TableOrder.newBuilder().setName(name).setCreate(true));
+        return idOf(name);
+    }
+
+    long idOf(String name) {
         Table header = await(on(someone, () -> new Orders(someone.engine, 5000).header()));
         return new Catalog(header.getTables()).named(name).orElseThrow().getId();
     }
@@ -27,11 +32,19 @@ abstract class TableScript extends LostSweepsScript {
     }
 
     private void give(TableOrder.Builder order) {
-        give(AdminRequest.newBuilder().setTable(order.setNow(timestamp())));
+        await(order(order.setNow(timestamp())));
+    }
+
+    CompletableFuture<?> order(TableOrder.Builder order) {
+        return order(AdminRequest.newBuilder().setTable(order).build());
     }
 
     void give(AdminRequest.Builder order) {
-        await(on(someone, () -> new Orders(someone.engine, 30_000).give(order.build(), world.newDice())));
+        await(order(order.build()));
+    }
+
+    private CompletableFuture<?> order(AdminRequest order) {
+        return on(someone, () -> new Orders(someone.engine, 30_000).give(order, world.newDice()));
     }
 
     Cluster anotherCluster() {
