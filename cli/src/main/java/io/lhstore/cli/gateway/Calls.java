@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls on keys, for one request. */
@@ -44,8 +45,8 @@ record Calls(Store store, Function<String, Table> tables, Room.Share room) {
         return key;
     }
 
-    /** The newest, unless one is named. */
-    Snapshot open(@Nullable String name) {
+    /** The newest, unless one is named, for reading the tables with those ids. */
+    Snapshot open(@Nullable String name, LongStream read) {
         if (name == null) {
             return store.snapshot();
         }
@@ -53,6 +54,7 @@ record Calls(Store store, Function<String, Table> tables, Room.Share room) {
         Snapshot snapshot = store.snapshotAt(cursor.timestamp());
         try {
             cursor.requireHistoryOf(snapshot);
+            read.distinct().forEach(table -> store.admin().tables().requireAt(cursor.timestamp(), table));
             return snapshot;
         } catch (RuntimeException e) {
             snapshot.close();
@@ -61,7 +63,7 @@ record Calls(Store store, Function<String, Table> tables, Room.Share room) {
     }
 
     Optional<byte[]> get(Key key, @Nullable String at) {
-        try (Snapshot snapshot = open(at)) {
+        try (Snapshot snapshot = open(at, LongStream.of(key.tableId()))) {
             Optional<byte[]> value = snapshot.get(key);
             value.ifPresent(bytes -> room.take(bytes.length));
             return value;
@@ -83,7 +85,7 @@ record Calls(Store store, Function<String, Table> tables, Room.Share room) {
         List<Key> keys = asked.stream().map(this::key).toList();
         List<Cell> entries = new ArrayList<>();
         long bytes = 0;
-        try (Snapshot snapshot = open(read.snapshot())) {
+        try (Snapshot snapshot = open(read.snapshot(), keys.stream().mapToLong(Key::tableId))) {
             while (entries.size() < keys.size()) {
                 int count = entries.isEmpty()
                         ? FIRST_KEYS

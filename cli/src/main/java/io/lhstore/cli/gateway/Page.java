@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,12 +81,16 @@ final class Page {
                 "the page is too old: the table " + named + " has been dropped and created again since");
     }
 
+    private Snapshot open() {
+        return calls.open(at, LongStream.of(table().id()));
+    }
+
     Bodies.Found list(byte[] row, byte[] prefix) {
         Columns columns = Columns.startingWith(prefix).limit(limit + 1L);
         if (!place.isEmpty() && !place.startsWith(table().key(row).encoded())) {
             throw new IllegalArgumentException("the page is of another row");
         }
-        try (Snapshot snapshot = calls.open(at)) {
+        try (Snapshot snapshot = open()) {
             Columns rest = place.isEmpty() ? columns : columns.after(Keys.column(place));
             return found(snapshot, takeAll(snapshot.list(table(), row, rest)));
         }
@@ -102,7 +107,7 @@ final class Page {
 
     /** Few columns may match, so then the page goes no further than the row of some key that is not far away. */
     private Bodies.Found inOrder(Scan rows, byte[] columnPrefix) {
-        try (Snapshot snapshot = calls.open(at)) {
+        try (Snapshot snapshot = open()) {
             Key far = columnPrefix.length == 0
                     ? null
                     : snapshot.scan(rows.keysOnly())
@@ -129,7 +134,7 @@ final class Page {
     private Bodies.Found byHash(Scan scan) {
         long began = System.nanoTime();
         long end = scan.filter().getLast();
-        try (Snapshot snapshot = calls.open(at)) {
+        try (Snapshot snapshot = open()) {
             long first = Keys.position(scan.from());
             for (long stretch = FIRST_STRETCH; ; stretch = Math.min(stretch, Long.MAX_VALUE / GROWTH) * GROWTH) {
                 boolean isLast =

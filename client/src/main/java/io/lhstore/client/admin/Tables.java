@@ -2,6 +2,7 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import io.lhstore.client.UnavailableException;
@@ -9,6 +10,7 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.table.TableCheck;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.TableEntry;
 import io.lhstore.protocol.wire.TableOrder;
@@ -64,6 +66,21 @@ public final class Tables {
         return name.equals(TableIds.DEFAULT_NAME)
                 ? Table.DEFAULT
                 : catalog(false).named(checked(name)).map(Tables::of).orElseGet(() -> found(catalog(true), name));
+    }
+
+    /**
+     * For gateways, which may run beside nodes of 0.7.0. Later nodes make this check at each read.
+     *
+     * @throws SnapshotTooOldException if the table's name may have meant another in that snapshot
+     */
+    public void requireAt(long snapshot, long table) {
+        if (TableIds.serial(table) > TableIds.serialBefore(snapshot)) {
+            Catalog near = catalog(false);
+            String replaced = TableCheck.replaced(table, snapshot, near.isTooOldFor(table) ? catalog(true) : near);
+            if (replaced != null) {
+                throw new SnapshotTooOldException(replaced);
+            }
+        }
     }
 
     /** For people: those of {@link #list}, as any node knows them, so it needs no control group. */
