@@ -53,12 +53,17 @@ def test_a_commit_that_was_sent_twice_fails_as_too_old(begun, monkeypatch):
 
 
 def test_a_standby_in_its_first_copy_gives_no_snapshot_and_denies_no_table(tmp_path):
+    async def write(tx):
+        tx.put("row", "", b"")
+
     async def check(addresses, source):
         async with lhstore.aio.connect(addresses, timeout=120) as store:
             plan = {"url": source, "standby": {"source": {"addresses": source}}}
             await store._cluster.ask(Request(admin={"job": {"submit": {"restore": plan}}}))
             with pytest.raises(lhstore.UnavailableError, match="first copy"):
                 await store.table("pages")
+            with pytest.raises(lhstore.RefusedError, match="takes no writes"):
+                await store.transact(write)
         with pytest.raises(lhstore.UnavailableError):
             async with lhstore.aio.connect(addresses, timeout=5) as store, store.snapshot() as view:
                 await view.timestamp()

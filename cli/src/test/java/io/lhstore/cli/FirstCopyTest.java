@@ -3,6 +3,8 @@ package io.lhstore.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -44,6 +46,12 @@ class FirstCopyTest {
                         .isInstanceOf(UnavailableException.class)
                         .hasMessageContaining("first copy");
             }
+            assertThatThrownBy(() -> operator.transact(tx -> {
+                        tx.put(Key.of("row"), new byte[0]);
+                        return true;
+                    }))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("takes no writes");
             assertThat(new Cli(folder, cluster.addresses())
                             .run("standby", "status")
                             .out())

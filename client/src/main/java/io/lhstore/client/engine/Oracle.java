@@ -8,6 +8,7 @@ import io.lhstore.client.engine.calls.Chain;
 import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Plants;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,11 @@ final class Oracle {
     interface Waiter {
         /** This may come a round trip sooner, or never. It means nothing unless the same is then issued. */
         default void previewed(long first) {}
+
+        /** Whether it is the start of a transaction that has writes already, which no standby takes. */
+        default boolean isForWrites() {
+            return false;
+        }
 
         void issued(long first);
 
@@ -171,7 +178,6 @@ final class Oracle {
                     .setOldestOpen(oldestOpen)
                     .setPreview(preview);
             call = new Call(Request.newBuilder().setTimestamps(wanted), deadline, this);
-            call.opensSnapshots = true;
         }
 
         @Override
@@ -181,6 +187,16 @@ final class Oracle {
                 case OK -> issue(response);
                 default -> failed(new RefusedException("the oracle answered " + response.getCode()));
             }
+        }
+
+        @Override
+        public boolean waitsOutFirstCopy() {
+            for (Wish wish : Stream.concat(wishes.stream(), waiting.stream()).toList()) {
+                if (wish.waiter.isForWrites() && wish.end()) {
+                    wish.waiter.failed(new RefusedException(StandbyPlans.NO_WRITES));
+                }
+            }
+            return wishes.stream().anyMatch(wish -> !wish.ended);
         }
 
         private void preview(long first) {

@@ -19,6 +19,7 @@ public final class Start extends Chain.Link<Start> implements Oracle.Waiter {
     private long generation;
     private @Nullable Throwable failure;
     private boolean closed;
+    private boolean isForWrites;
     private @Nullable Step<?> firstWaiting;
     private @Nullable Step<?> lastWaiting;
 
@@ -29,6 +30,16 @@ public final class Start extends Chain.Link<Start> implements Oracle.Waiter {
     /** Asks the oracle for it, and for a preview too if that is for a read. */
     public void ask(long deadline, boolean toRead) {
         engine.oracle.ask(this, 1, toRead, deadline);
+    }
+
+    /** Its transaction has writes. */
+    public void noteWrites() {
+        isForWrites = true;
+    }
+
+    @Override
+    public boolean isForWrites() {
+        return isForWrites;
     }
 
     /** 0 until it is issued. */

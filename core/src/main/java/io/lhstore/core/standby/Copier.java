@@ -89,9 +89,7 @@ public final class Copier {
         if (plan == null) {
             return false;
         } else if (call.request().hasPrewrite() && !plan.getPromoting()) {
-            call.reply(
-                    Response.Code.INVALID,
-                    "this cluster is a standby, and takes no writes before `lhstore standby promote`");
+            call.reply(Response.Code.INVALID, StandbyPlans.NO_WRITES);
             return true;
         }
         return isRead(call.request())

@@ -25,6 +25,9 @@ public final class StandbyPlans {
     /** How its trouble or `stopped` begins if the standby's own recovery may have cost it a part of its last snapshot. */
     public static final String RECOVERED = "it was recovered";
 
+    public static final String NO_WRITES =
+            "this cluster is a standby, and takes no writes before `lhstore standby promote`";
+
     public static final String FIRST_COPY =
             "this standby has not finished its first copy: see `lhstore standby status`";
 

@@ -151,6 +151,7 @@ public final class EngineCoordinator implements Coordinator.General {
         private final long bytes;
         private final long start;
         private final boolean isCommit;
+        final boolean precedesWrites;
         private final long began = engine.timers.now();
 
         /** The snapshot that it opened, if its client had none. */
@@ -170,6 +171,7 @@ public final class EngineCoordinator implements Coordinator.General {
             client = request.getClient();
             start = request.getTimestamp();
             isCommit = order.hasCommit();
+            precedesWrites = order.getRead().getWrittenRowsCount() > 0;
             keys = 1
                     + order.getRead().getKeysCount()
                     + order.getRead().getTurnsCount()
@@ -350,6 +352,9 @@ public final class EngineCoordinator implements Coordinator.General {
         }
         Start snapshot = new Start(engine);
         step.opened = snapshot;
+        if (step.precedesWrites) {
+            snapshot.noteWrites();
+        }
         snapshot.ask(deadline, true);
         return snapshot.read(read);
     }
