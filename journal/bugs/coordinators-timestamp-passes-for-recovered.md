@@ -12,4 +12,5 @@
 
 **Cost.** One more short lock for each commit, which the store's lanes share. It was not measured.
 
-**Left.** A new store remembers nothing, so it takes a saved bare timestamp that is above its own first one. Only a cursor says whose history it is in.
+**Left.** A store takes another's bare timestamp that is above its own first one. A model tester showed on real nodes that this loses a change, with no wrong clock: `known-issues/leads/changes-take-given-up-timestamp.sh`.
+Both sides can issue the same number, so to remember each one that the store was told would not be enough. To refuse every bare timestamp that no hold has would be, and would delete this bookkeeping. That has not been tried. It reverses what `Snapshot.changes` promises, and `changedSince` takes no cursor.
