@@ -52,6 +52,7 @@ class FirstCopyTest {
                     }))
                     .isInstanceOf(RefusedException.class)
                     .hasMessageContaining("takes no writes");
+            assertThat(operator.observers().status()).isEmpty();
             assertThat(new Cli(folder, cluster.addresses())
                             .run("standby", "status")
                             .out())

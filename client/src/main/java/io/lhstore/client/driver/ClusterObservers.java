@@ -263,7 +263,8 @@ public final class ClusterObservers implements Observers {
                     .forEach(part -> byName.computeIfAbsent(part.getDefinition().getName(), name -> new ArrayList<>())
                             .add(part));
         }
-        long now = driver.awaitInTime(Engine::timestamp);
+        // A standby has no observers, and in its first copy no snapshot either.
+        long now = byName.isEmpty() ? 0 : driver.awaitInTime(Engine::timestamp);
         return byName.values().stream().map(parts -> status(parts, now)).toList();
     }
 
