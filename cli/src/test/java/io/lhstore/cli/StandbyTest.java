@@ -88,10 +88,14 @@ class StandbyTest {
             // With no newer snapshot to show, a start is the same as the last one.
             await().atMost(Duration.ofMinutes(1)).until(() -> {
                 try (Snapshot shown = standby.snapshot()) {
-                    assertThatThrownBy(() -> standby.commitOnce(
-                                    shown.cursor(), Map.of(Key.of("mine"), Optional.empty()), List.of()))
-                            .isInstanceOf(RefusedException.class)
-                            .hasMessageContaining("standby");
+                    Cursor earlier =
+                            new Cursor(shown.timestamp() - 1, shown.cursor().generation());
+                    for (Cursor cursor : List.of(earlier, shown.cursor())) {
+                        assertThatThrownBy(() ->
+                                        standby.commitOnce(cursor, Map.of(Key.of("mine"), Optional.empty()), List.of()))
+                                .isInstanceOf(RefusedException.class)
+                                .hasMessageContaining("standby");
+                    }
                     try (Snapshot next = standby.snapshot()) {
                         return next.timestamp() == shown.timestamp();
                     }

@@ -88,7 +88,7 @@ public final class Copier {
         StandbyPlan plan = plan();
         if (plan == null) {
             return false;
-        } else if (call.request().hasPrewrite() && !plan.getPromoting()) {
+        } else if ((call.request().hasPrewrite() || call.request().hasRecheck()) && !plan.getPromoting()) {
             call.reply(Response.Code.INVALID, StandbyPlans.NO_WRITES);
             return true;
         }
