@@ -26,7 +26,7 @@ A second import to a still earlier state is known by its head, which names a low
 It only has to grow faster than a key's puts, and never go back. Timestamps do both, at 7/8 of the clock's pace while they are ahead of it. The time of day goes back when a clock is corrected, and would cost a round trip.
 Twelve digits end in 2054, so after a clock that far ahead all keys begin at the same number, as they did in 0.7.0.
 
-**Costs.** A put writes one more key, and so does a deletion. The first put of a key also deletes number 1, where a client of 0.7.0 would write. No call has more round trips, and observers of the column hear of the head.
+**Costs.** A put writes one more key, and a deletion two. The first put of a key also deletes number 1, where a client of 0.7.0 would write. No call has more round trips, and observers of the column hear of the head.
 An import reads the heads once for each batch that has such columns, and lists each key that it overwrites. None of this was timed.
 
 **What it leaves.** If only clients of 0.7.0 have written a key, nothing tells its columns from a user's, and imports treat them singly as before. So it is after an import without heads, until the next put.
@@ -35,6 +35,7 @@ An import reads the heads once for each batch that has such columns, and lists e
 
 A fold wrote its sum into the empty column. An older dump that lacked that column brought the additions back beside their sum, and a live import took the column for changed, and left the dump's sum out.
 A fold now writes into the row's first column, so it never adds one. An import can't remove later additions, as it can versions: the lines of `changes` are additions too, and look the same as a whole row.
+A head would not tell them apart either, since no addition may write a shared column. The file would have to say that it has the whole row, and as of when. `ImportedRecipesTest` shows it as a known issue.
 
 ## Open: writes beside a running rewind
 

@@ -50,7 +50,8 @@ class Versions:
         stored = await _newest_first(attempt, row, column, table)
         with attempt.all_or_none():
             _exclude_older_clients(attempt, row, column, stored, table)
-            for name in [_head(column), *stored]:
+            # Number 0 never exists. Its deletion tells a live import that the head was no column of the user's.
+            for name in [_head(column), _head(column) + _digits(0), *stored]:
                 attempt.delete(row, name, table)
 
     async def list(

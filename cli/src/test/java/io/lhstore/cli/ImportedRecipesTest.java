@@ -123,6 +123,74 @@ class ImportedRecipesTest {
     }
 
     @Test
+    void aLiveImportTreatsColumnsThatOnlyLookLikeVersionsSingly() {
+        Table table = table("alike-live");
+        String hold = hold(table);
+        write(tx -> tx.put(table.key("put", "content@"), "live".getBytes(UTF_8)));
+        write(tx -> tx.delete(table.key("deleted", "content@")));
+        List<String> rows = List.of("put", "deleted", "untouched");
+
+        load(table, rows.stream().map(row -> numbered(row, 3, 3)).collect(Collectors.joining()), hold);
+        load(table, rows.stream().map(row -> line(row, "content@", "old")).collect(Collectors.joining()), hold);
+
+        assertThat(export(table).lines().map(line -> line + "\n"))
+                .containsExactlyInAnyOrder(
+                        numbered("put", 3, 3),
+                        line("put", "content@", "live"),
+                        numbered("deleted", 3, 3),
+                        numbered("untouched", 3, 3),
+                        line("untouched", "content@", "old"));
+    }
+
+    @Test
+    void anImportThatStopsWithinAKeyDeletesNoneOfItsFilesVersions() {
+        Table table = table("stopped");
+        Key key = page(table, "page");
+        put(key, "a", "b", "c");
+        String beginning = export(table).lines().limit(2).collect(Collectors.joining("\n"));
+
+        cli.piped(beginning + "\nbad\n", "import", "-", "--table=" + table).fails(2, "line 3");
+
+        assertThat(versions(key)).containsExactly("c", "b", "a");
+    }
+
+    /** A live import spares what a client of 0.7.0 has put since the hold, as any import does what came after its start. */
+    @Test
+    void anImportUndoesAPutThatAnEarlierOneSpared() {
+        Table table = table("spared");
+        Key key = page(table, "page");
+        write(tx -> {
+            tx.put(key.withColumn("content@000000000001"), "good".getBytes(UTF_8));
+            tx.put(key.withColumn("content@"), "newest version 000000000001".getBytes(UTF_8));
+        });
+        String dump = export(table);
+        String hold = hold(table);
+        write(tx -> tx.put(key.withColumn("content@000000000002"), "bad".getBytes(UTF_8)));
+        load(table, dump, hold);
+        assertThat(versions(key)).containsExactly("bad", "good");
+
+        load(table, dump);
+
+        assertThat(versions(key)).containsExactly("good");
+    }
+
+    @Test
+    void anImportDeletesMoreVersionsThanFitInOneTransaction() {
+        Table table = table("many");
+        List<String> rows =
+                IntStream.range(0, 102).mapToObj(row -> "page" + row).toList();
+        rows.forEach(row -> write(tx -> {
+            tx.put(table.key(row, "content@"), "newest version 000000001000".getBytes(UTF_8));
+            IntStream.rangeClosed(1, 1000)
+                    .forEach(n -> tx.put(table.key(row, "content@%012d".formatted(n)), new byte[1]));
+        }));
+
+        load(table, rows.stream().map(row -> numbered(row, 1, 1)).collect(Collectors.joining()));
+
+        assertThat(export(table).lines()).hasSameSizeAs(rows);
+    }
+
+    @Test
     void aLiveImportLeavesAllVersionsOfAKeyThatHasChanged() {
         Table table = table("live");
         put(page(table, "before"), "stale");
@@ -197,6 +265,19 @@ class ImportedRecipesTest {
         });
 
         assertThat(counter.get()).as("the sum").isEqualTo(7);
+    }
+
+    @KnownIssue("the sum")
+    void anImportUndoesLaterAdditions() {
+        Table table = table("undone-sum");
+        Counter counter = new Counter(store, table, "count");
+        List.of(1, 2).forEach(counter::add);
+        String dump = export(table);
+        counter.add(4);
+
+        load(table, dump);
+
+        assertThat(counter.get()).as("the sum").isEqualTo(3);
     }
 
     @Test
@@ -279,8 +360,12 @@ class ImportedRecipesTest {
     /** As 0.7.0 stored them. */
     private static String numbered(String row, int first, int last) {
         return IntStream.rangeClosed(first, last)
-                .mapToObj(n -> "{\"row\":\"%s\",\"column\":\"content@%012d\",\"value\":\"%d\"}\n".formatted(row, n, n))
+                .mapToObj(n -> line(row, "content@%012d".formatted(n), "" + n))
                 .collect(Collectors.joining());
+    }
+
+    private static String line(String row, String column, String value) {
+        return "{\"row\":\"%s\",\"column\":\"%s\",\"value\":\"%s\"}\n".formatted(row, column, value);
     }
 
     private static String export(Table table) {

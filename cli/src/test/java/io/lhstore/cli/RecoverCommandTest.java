@@ -19,6 +19,7 @@ import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.recipes.Combiner;
+import io.lhstore.client.recipes.Versions;
 import io.lhstore.client.testing.Crashes;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -212,6 +214,37 @@ class RecoverCommandTest {
                 .containsExactlyInAnyOrderElementsOf(listed);
         assertThat(cli.run("doubts").ok()).isEmpty();
         assertThat(cli.run("status").out()).doesNotContain("lhstore doubts");
+    }
+
+    @Test
+    void anImportMendsVersionsThatAreInDoubt() throws IOException {
+        start(1);
+        Versions bodies = new Versions(1);
+        Consumer<String> putAll = value -> {
+            try (var store = cluster.builder().connect()) {
+                store.transact(tx -> {
+                    IntStream.range(0, 40)
+                            .forEach(row -> bodies.put(tx, Key.of("page" + row, "content"), value.getBytes(UTF_8)));
+                    return null;
+                });
+            }
+        };
+        cli.run("hold", "create", "history", "--for", "1h").ok();
+        putAll.accept("whole");
+        cli.run("backup", "saved").ok();
+        String dump = cli.run("export", "-", "--row-prefix", "page").ok();
+        putAll.accept("torn");
+        empty(3);
+        assertThat(rowsInDoubt(cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
+                        .ok()))
+                .isNotEmpty();
+
+        cli.piped(dump, "import", "-").ok();
+        cli.run("doubts", "delete", "--all").ok();
+        cli.run("doubts", "keep", "--all").ok();
+
+        assertThat(cli.run("export", "-", "--row-prefix", "page").ok().replace("imported ", ""))
+                .isEqualTo(dump);
     }
 
     @Test

@@ -2,15 +2,18 @@ package io.lhstore.cli.bulk;
 
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Key;
+import io.lhstore.client.StoreException;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.driver.VersionColumns;
 import io.lhstore.client.driver.VersionColumns.Head;
+import io.lhstore.protocol.table.Doubts;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.NullMarked;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An import overwrites a key that keeps versions by deleting those above its own. But the lines of one key may come in any
@@ -25,13 +28,14 @@ final class ImportedVersions {
             return new Brought(Math.max(highest, other.highest), Math.max(named, other.named));
         }
 
-        /** The number above which it replaces the stored versions, or -1 if it only adds to them. */
-        long replacesAbove(Head stored) {
-            if (stored.isImported()) {
-                return named >= 0 && named < stored.newest() ? Math.max(highest, named) : -1;
-            }
-            // Its own head may be stale.
-            return highest >= 0 ? highest : named;
+        /** Otherwise it only adds to the stored versions. */
+        boolean replaces(Head stored) {
+            return stored.isImported() ? named >= 0 && named < stored.newest() : Math.max(highest, named) >= 0;
+        }
+
+        /** The import's newest. Its head may be stale, unless that version is there: then its line is in another batch. */
+        long newest(Head stored, boolean namedIsStored) {
+            return stored.isImported() || namedIsStored || highest < 0 ? Math.max(highest, named) : highest;
         }
     }
 
@@ -45,28 +49,53 @@ final class ImportedVersions {
     }
 
     /**
-     * Call it before the cells are written.
+     * Deletes what the cells replace, and gives those to write in their place.
      *
      * @param before what was written since this timestamp stays, as if it had come after the import
-     * @param yields whether the transaction must conflict with every concurrent put or deletion of those keys
      */
-    static void makeWay(Transaction transaction, List<Cell> cells, long before, boolean yields) {
+    static List<Cell> makeWay(Transaction transaction, List<Cell> cells, long before) {
         Map<VersionColumns, Brought> keys = new HashMap<>();
+        List<Cell> written = new ArrayList<>();
         for (Cell cell : cells) {
+            written.add(marked(cell));
             VersionColumns.having(cell.key())
                     .ifPresent(columns -> keys.merge(columns, brought(columns, cell), Brought::and));
         }
-        Map<Key, byte[]> heads = transaction.getAll(
-                keys.keySet().stream().map(VersionColumns::head).toList());
+        Map<Key, byte[]> heads = storedHeads(
+                transaction, keys.keySet().stream().map(VersionColumns::head).toList());
         keys.forEach((columns, brought) -> {
-            byte[] stored = heads.get(columns.head());
-            long number = Head.of(stored).map(brought::replacesAbove).orElse(-1L);
-            if (number >= 0) {
-                deleteAbove(transaction, columns, number, before);
+            Head stored = Head.of(heads.get(columns.head())).orElse(null);
+            if (stored != null && brought.replaces(stored)) {
+                long spared = unlessInDoubt(() -> deleteNewer(transaction, columns, brought, stored, before))
+                        .orElse(stored.newest());
                 transaction.delete(columns.head());
-            } else if (yields) {
-                rewrite(transaction, columns.head(), stored);
+                if (spared >= 0) {
+                    // So the next import knows that there is more to delete.
+                    written.add(new Cell(columns.head(), new Head(spared, true).bytes()));
+                }
             }
+        });
+        return written;
+    }
+
+    /** An import is how keys in doubt get their values back, so it goes on without what it can't read. */
+    private static <T> Optional<T> unlessInDoubt(Supplier<T> read) {
+        try {
+            return Optional.of(read.get());
+        } catch (StoreException e) {
+            if (e.reason().filter(Doubts.REASON::equals).isEmpty()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static Map<Key, byte[]> storedHeads(Transaction transaction, List<Key> heads) {
+        return unlessInDoubt(() -> transaction.getAll(heads)).orElseGet(() -> {
+            Map<Key, byte[]> sound = new HashMap<>();
+            heads.forEach(head ->
+                    unlessInDoubt(() -> transaction.getAll(List.of(head))).ifPresent(sound::putAll));
+            return sound;
         });
     }
 
@@ -82,18 +111,31 @@ final class ImportedVersions {
                 .flatMap(_ -> Head.of(cell.value()));
     }
 
-    private static void deleteAbove(Transaction transaction, VersionColumns columns, long number, long before) {
-        columns.newestFirst(transaction).stream()
-                .takeWhile(version -> columns.number(version) > number)
-                .filter(version -> transaction.getEntry(version).orElseThrow().timestamp() < before)
-                .forEach(transaction::delete);
+    /** Returns the highest number that it has spared, or -1. */
+    private static long deleteNewer(
+            Transaction transaction, VersionColumns columns, Brought brought, Head head, long before) {
+        List<Key> stored = columns.newestFirst(transaction);
+        long newest = brought.newest(head, stored.stream().anyMatch(key -> columns.number(key) == brought.named));
+        if (stored.isEmpty() || columns.number(stored.getFirst()) <= newest) {
+            return -1;
+        }
+        // A worker's head was written with the version that it names, and so after the lower ones.
+        long knownOld = !head.isImported() && isOlder(transaction, columns.head(), before) ? head.newest() : -1;
+        long spared = -1;
+        for (Key version : stored) {
+            long number = columns.number(version);
+            if (number <= newest) {
+                break;
+            } else if (number <= knownOld || isOlder(transaction, version, before)) {
+                transaction.delete(version);
+            } else {
+                spared = Math.max(spared, number);
+            }
+        }
+        return spared;
     }
 
-    private static void rewrite(Transaction transaction, Key key, byte @Nullable [] value) {
-        if (value == null) {
-            transaction.delete(key);
-        } else {
-            transaction.put(key, value);
-        }
+    private static boolean isOlder(Transaction transaction, Key key, long before) {
+        return transaction.getEntry(key).orElseThrow().timestamp() < before;
     }
 }

@@ -9,8 +9,6 @@ import io.lhstore.client.Table;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.SweepGuard;
-import io.lhstore.client.driver.VersionColumns;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,9 +53,14 @@ public final class LiveWrites implements AutoCloseable {
     List<Cell> without(List<Cell> cells, Transaction transaction) {
         Set<Key> keys = cells.stream().map(Cell::key).collect(Collectors.toCollection(HashSet::new));
         try {
-            removeChanged(keys, transaction);
+            Map<Key, Long> changed = transaction.changedSince(hold.timestamp(), LiveVersions.withHeads(keys));
+            LiveVersions versions = new LiveVersions(transaction, keys, changed, marks());
+            // This import's own commits replaced nothing of others', so a later line may replace them.
+            changed.values().removeAll(marks().ofThisImport(changed.values()));
+            keys.removeIf(key -> versions.haveChanged(key) || (changed.containsKey(key) && !versions.wasGuard(key)));
             keys.removeAll(sweeps.swept(transaction, keys));
             keys.removeAll(transaction.inRowsDeletedSince(hold.timestamp(), keys));
+            versions.guard(keys);
         } catch (SnapshotTooOldException e) {
             throw new SnapshotTooOldException("what has changed since the hold " + hold.name()
                     + " is no longer known, as after its end or a restore: " + e.getMessage());
@@ -66,24 +69,6 @@ public final class LiveWrites implements AutoCloseable {
             marks().markAtCommit(transaction);
         }
         return cells.stream().filter(cell -> keys.contains(cell.key())).toList();
-    }
-
-    /**
-     * This import's own commits replaced nothing of others', so a later line may replace them. A key's versions have all
-     * changed if a worker has written their head.
-     */
-    private void removeChanged(Set<Key> keys, Transaction transaction) {
-        Map<Key, Key> heads = new HashMap<>();
-        keys.forEach(key -> VersionColumns.having(key).ifPresent(columns -> heads.put(key, columns.head())));
-        Set<Key> asked = new HashSet<>(keys);
-        asked.addAll(heads.values());
-        Map<Key, Long> changed = transaction.changedSince(hold.timestamp(), asked);
-        changed.values().removeAll(marks().ofThisImport(changed.values()));
-        keys.removeAll(changed.keySet());
-
-        changed.keySet().retainAll(new HashSet<>(heads.values()));
-        changed.values().removeAll(marks().ofAnyImport(changed.values()));
-        keys.removeIf(key -> changed.containsKey(heads.get(key)));
     }
 
     /** The input is known once its first key has been read. */

@@ -2,6 +2,7 @@ package io.lhstore.cli.bulk;
 
 import io.lhstore.backup.archive.Tasks;
 import io.lhstore.cli.text.Cell;
+import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Store;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.protocol.Keys;
@@ -14,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,18 +132,30 @@ final class Loader implements AutoCloseable {
 
     private Batch write(Batch batch) {
         long began = System.nanoTime();
-        store.transact(tx -> {
-            ((BlockingTransaction) tx).trustNames();
-            batch.written = live == null ? batch.cells : live.without(batch.cells, tx);
-            ImportedVersions.makeWay(
-                    tx, batch.written, live == null ? bookmark.began() : live.timestamp(), live != null);
-            batch.written.stream()
-                    .map(ImportedVersions::marked)
-                    .forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
-            return true;
-        });
+        batch.written = write(batch.cells);
         batch.took = Duration.ofNanos(System.nanoTime() - began);
         return batch;
+    }
+
+    /** Returns those that it has written. With the versions that they replace, they may not fit in one transaction. */
+    private List<Cell> write(List<Cell> cells) {
+        try {
+            return store.transact(tx -> {
+                ((BlockingTransaction) tx).trustNames();
+                List<Cell> written = live == null ? cells : live.without(cells, tx);
+                ImportedVersions.makeWay(tx, written, live == null ? bookmark.began() : live.timestamp())
+                        .forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
+                return written;
+            });
+        } catch (LimitExceededException e) {
+            if (cells.size() == 1) {
+                throw e;
+            }
+            int half = cells.size() / 2;
+            return Stream.of(cells.subList(half, cells.size()), cells.subList(0, half))
+                    .flatMap(part -> write(part).stream())
+                    .toList();
+        }
     }
 
     private void committed(Batch batch) {

@@ -64,6 +64,11 @@ public record VersionColumns(Key head) {
         return withColumn(head, column(head) + digits(number));
     }
 
+    /** Only a deletion of all versions deletes this, and it never exists. So that is known even if there was no head. */
+    public Key deletionMark() {
+        return version(0);
+    }
+
     /** For a column that begins with the head's. It is -1 if that is no version. */
     public long number(Key stored) {
         String suffix = column(stored).substring(head.column().length);

@@ -71,6 +71,7 @@ public final class Versions {
         transaction.allOrNone(() -> {
             excludeOlderClients(transaction, columns, stored);
             transaction.delete(columns.head());
+            transaction.delete(columns.deletionMark());
             stored.forEach(transaction::delete);
         });
     }
