@@ -37,7 +37,16 @@ A fold wrote its sum into the empty column. An older dump that lacked that colum
 A fold now writes into the row's first column, so it never adds one. An import can't remove later additions, as it can versions: the lines of `changes` are additions too, and look the same as a whole row.
 A head would not tell them apart either, since no addition may write a shared column. The file would have to say that it has the whole row, and as of when. `ImportedRecipesTest` shows it as a known issue.
 
-## Open: writes beside a running rewind
+## Writes beside a running rewind
 
-A rewind spares each column that was written after it began, and puts the others back. So a `Versions.delete` in that time leaves versions that the rewind brings back, and a fold's sum stays beside the additions that come back.
-`ImportedRecipesTest` shows both, as known issues. No fix was built. Readers could ignore such columns only in a layout that clients of 0.7.0 misread, and a rewind can't tell a counter's row from any other.
+A rewind spares each column that was written after it began, and puts the others back. So a `Versions.delete` in that time left versions that the rewind brought back.
+A deletion now also deletes number 0, and the rewind [asks for that](bugs/rewind-undoes-deletion-of-versions.md). Readers could have ignored such columns only in a layout that clients of 0.7.0 misread.
+
+**Open:** a fold's sum stays beside the additions that come back. `ImportedRecipesTest` shows it as a known issue. These ways were weighed, and none was built:
+
+| way | against |
+|---|---|
+| The sum says which additions it has | Python clients of 0.7.0 read all of a value as one number. |
+| No fold while a rewind runs | Workers may not list sweeps, and a rewind begins before any node knows of it. |
+| The rewind spares a row that was folded, as it does deleted versions | A row takes several steps. If a fold comes after the step that put the first column back, the other additions are then lost. |
+| One step takes the whole row, or spares it | It should work, and is the one to try. The step must read the row at both snapshots, beyond its page. |

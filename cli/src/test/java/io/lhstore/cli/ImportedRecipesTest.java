@@ -236,7 +236,7 @@ class ImportedRecipesTest {
         assertThat(versions(key)).containsExactly("live", "c", "b");
     }
 
-    @KnownIssue("the deleted key's versions")
+    @Test
     void aRewindDoesNotUndoADeletionThatItSpares() {
         Table table = table("deleted");
         Key key = page(table, "page");
@@ -247,7 +247,26 @@ class ImportedRecipesTest {
 
         rewindAround(table, before, () -> write(tx -> BODIES.delete(tx, key)));
 
-        assertThat(versions(key)).as("the deleted key's versions").isEmpty();
+        assertThat(versions(key)).isEmpty();
+    }
+
+    @Test
+    void butItUndoesOneFromBeforeItAndAUsersDeletionsOfSuchNames() {
+        Table table = table("deleted-earlier");
+        Key key = page(table, "page");
+        put(key, "a", "b");
+        load(table, line("alike", "content@", "the user's") + numbered("alike", 1, 1));
+        long before = store.admin()
+                .holds()
+                .create("deleted-earlier", Duration.ofHours(1))
+                .timestamp();
+        write(tx -> BODIES.delete(tx, key));
+        write(tx -> tx.delete(table.key("alike", "content@000000000001")));
+
+        rewindAround(table, before, () -> write(tx -> tx.delete(table.key("alike", "content@"))));
+
+        assertThat(versions(key)).containsExactly("b", "a");
+        assertThat(export(table)).contains(numbered("alike", 1, 1)).doesNotContain("the user's");
     }
 
     @KnownIssue("the sum")

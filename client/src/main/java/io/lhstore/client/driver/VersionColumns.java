@@ -7,6 +7,7 @@ import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Table;
+import io.lhstore.protocol.VersionKeys;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 @NullMarked
 public record VersionColumns(Key head) {
-    private static final int DIGITS = 12;
-
     /** The value of a head. Only that tells versions from columns that are named like them. */
     public record Head(long newest, boolean isImported) {
         private static final Pattern FORM = Pattern.compile("(imported )?newest version ([0-9]{12})");
@@ -47,32 +46,26 @@ public record VersionColumns(Key head) {
 
     /** Those of which it is a head or a version, by its name. For most keys it looks at two bytes. */
     public static Optional<VersionColumns> having(Key stored) {
-        int size = stored.encoded().size();
-        boolean isHead = stored.encoded().byteAt(size - 1) == '@';
-        if (!isHead && (size <= DIGITS || stored.encoded().byteAt(size - 1 - DIGITS) != '@')) {
-            return Optional.empty();
+        if (VersionKeys.isVersion(stored.encoded())) {
+            return Optional.of(new VersionColumns(Key.decode(VersionKeys.headOf(stored.encoded()))));
         }
-        String column = column(stored);
-        int length = column.length() - (isHead ? 0 : DIGITS);
-        return length < 1
-                ? Optional.empty()
-                : Optional.of(new VersionColumns(withColumn(stored, column.substring(0, length))))
-                        .filter(columns -> isHead || columns.number(stored) >= 0);
+        boolean isHead = stored.encoded().byteAt(stored.encoded().size() - 1) == '@' && stored.column().length > 0;
+        return isHead ? Optional.of(new VersionColumns(stored)) : Optional.empty();
     }
 
     public Key version(long number) {
         return withColumn(head, column(head) + digits(number));
     }
 
-    /** Only a deletion of all versions deletes this, and it never exists. So that is known even if there was no head. */
+    /** See {@link VersionKeys#deletionMark}. */
     public Key deletionMark() {
-        return version(0);
+        return Key.decode(VersionKeys.deletionMark(head.encoded()));
     }
 
     /** For a column that begins with the head's. It is -1 if that is no version. */
     public long number(Key stored) {
         String suffix = column(stored).substring(head.column().length);
-        return suffix.length() == DIGITS && suffix.chars().allMatch(digit -> digit >= '0' && digit <= '9')
+        return suffix.length() == VersionKeys.DIGITS && suffix.chars().allMatch(digit -> digit >= '0' && digit <= '9')
                 ? Long.parseLong(suffix)
                 : -1;
     }

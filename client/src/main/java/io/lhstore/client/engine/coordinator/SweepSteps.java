@@ -200,7 +200,9 @@ final class SweepSteps {
                     .toList();
             CompletableFuture<List<Response.Entry>> amended = SweepPlans.expires(task)
                     ? new IdleCounters(txn, writes, step.plan()).amend(due)
-                    : CompletableFuture.completedFuture(due);
+                    : isRewind()
+                            ? new DeletedVersions(engine, writes, SweepPlans.bound(step.plan()), start).amend(due)
+                            : CompletableFuture.completedFuture(due);
             return amended.thenAcceptBoth(
                     engine.lookalikes.among(terms, txn::get),
                     (entries, lookalikes) -> write(page, entries, lookalikes));
