@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Charges each waiting request to what it waits for, so that waiters leave room for all other work, and for what ends
  * their wait. Each {@link Cause} has a part of the limit on requests. The line for one key or bucket may take as much as
- * is still free of that part: a half if it is alone, and a third if there are two. See journal/waiting.md.
+ * is still free of that part: a half if it is alone, and a third if there are two. The first in a line counts as one
+ * request however large it is, and a large one behind it never takes the last room. See journal/waiting.md.
  */
 public final class WaitingRoom {
     public enum Cause {
@@ -54,11 +55,10 @@ public final class WaitingRoom {
         // One large request must not empty all other lines. The limits on requests and bytes count the whole of it.
         long weight = Math.min(Math.max(requests, (long) (bytes * requestsPerByte)), capacity / 2);
         Place place = new Place(line, turnAway == null ? Long.MIN_VALUE : rank, ++lastNumber, weight, turnAway);
-        line.places.add(place);
-        line.charge(weight);
+        line.add(place);
         while (!line.places.isEmpty()) {
             Place last = line.places.last();
-            if (last.turnAway == null || !line.isFullWithout(last.weight)) {
+            if (last.turnAway == null || !line.isTooLong()) {
                 break;
             }
             last.leave();
@@ -70,18 +70,29 @@ public final class WaitingRoom {
     /** If not, no line of this cause is full. It looks at none. */
     public boolean isCrowded(Cause cause) {
         Part part = parts.get(cause);
-        return part != null && 2 * part.used >= capacity;
+        return part != null && 2 * part.weight >= capacity;
     }
 
     /** Whether others wait for the same, and their line has no place for a newcomer. */
     public boolean isFull(Cause cause, Object awaited) {
+        Line line = lineOf(cause, awaited);
+        return line != null && line.used >= line.free();
+    }
+
+    /** The same, with the first in each line counted in full. It is for a line that will not move soon. */
+    public boolean isFullWithFirst(Cause cause, Object awaited) {
+        Line line = lineOf(cause, awaited);
+        return line != null && line.weight >= capacity - line.part.weight;
+    }
+
+    private @Nullable Line lineOf(Cause cause, Object awaited) {
         Part part = parts.get(cause);
-        Line line = part == null ? null : part.lines.get(awaited);
-        return line != null && line.isFullWithout(0);
+        return part == null ? null : part.lines.get(awaited);
     }
 
     private static final class Part {
         final Map<Object, Line> lines = new HashMap<>();
+        long weight;
         long used;
     }
 
@@ -89,6 +100,11 @@ public final class WaitingRoom {
         final Part part;
         final Object awaited;
         final NavigableSet<Place> places = new TreeSet<>(BY_RANK);
+
+        /** Of all its places. */
+        long weight;
+
+        /** What it is charged. */
         long used;
 
         Line(Part part, Object awaited) {
@@ -96,13 +112,34 @@ public final class WaitingRoom {
             this.awaited = awaited;
         }
 
-        void charge(long weight) {
-            used += weight;
-            part.used += weight;
+        void add(Place place) {
+            places.add(place);
+            charge(place.weight);
         }
 
-        boolean isFullWithout(long weight) {
-            return used - weight >= capacity - (part.used - weight);
+        void remove(Place place) {
+            if (places.remove(place)) {
+                charge(-place.weight);
+                if (places.isEmpty()) {
+                    part.lines.remove(awaited);
+                }
+            }
+        }
+
+        private void charge(long change) {
+            weight += change;
+            part.weight += change;
+            part.used -= used;
+            used = places.isEmpty() ? 0 : weight - places.first().weight + 1;
+            part.used += used;
+        }
+
+        long free() {
+            return capacity - part.used;
+        }
+
+        boolean isTooLong() {
+            return used > free() + 1;
         }
     }
 
@@ -128,12 +165,7 @@ public final class WaitingRoom {
 
         /** A second call does nothing. */
         public void leave() {
-            if (line.places.remove(this)) {
-                line.charge(-weight);
-                if (line.places.isEmpty()) {
-                    line.part.lines.remove(line.awaited);
-                }
-            }
+            line.remove(this);
         }
     }
 }

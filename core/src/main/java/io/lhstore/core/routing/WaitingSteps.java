@@ -59,7 +59,7 @@ final class WaitingSteps {
         }
         for (Coordinate.Write write : order.getCommit().getWritesList()) {
             int bucket = bucketOf(Coordinator.keyOf(write.getKey()));
-            if (room.isFull(Cause.BUCKET, bucket)) {
+            if (room.isFull(Cause.BUCKET, bucket) || isLostAndFull(bucket)) {
                 return refuse(Cause.BUCKET, bucket, order.getWaitedMillis());
             }
         }
@@ -69,11 +69,15 @@ final class WaitingSteps {
             int bucket = bucketOf(key);
             if (room.isFull(Cause.KEY, key)) {
                 return refuse(Cause.KEY, bucket, order.getWaitedMillis());
-            } else if (room.isFull(Cause.BUCKET, bucket) && directory.lacksMajority(bucket)) {
+            } else if (isLostAndFull(bucket)) {
                 return refuse(Cause.BUCKET, bucket, order.getWaitedMillis());
             }
         }
         return null;
+    }
+
+    private boolean isLostAndFull(int bucket) {
+        return room.isFullWithFirst(Cause.BUCKET, bucket) && directory.lacksMajority(bucket);
     }
 
     private int bucketOf(ByteString key) {

@@ -35,6 +35,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WaitingTest extends Script {
     private static final int LIMIT = 400;
     private static final int CROWD = 3 * LIMIT;
+
+    /** So many keys count as much as one request can in a coordinator's line. */
+    private static final int WIDE = LIMIT / 16;
+
     private static final int BUCKETS = 8;
     private static final String HOT = keyIn(0, BUCKETS, "hot");
 
@@ -211,6 +215,66 @@ class WaitingTest extends Script {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, WIDE})
+    void wideTransactionsThatWaitForTurnsLeaveOtherTurnsToBeHad(int moreKeys) {
+        start(3, BUCKETS);
+        Host node = leader(0);
+        long holder = timestamp();
+        for (int i = 0; i < 3; i++) {
+            String key = "held" + i + "/";
+            send(request(key, holder).setTurn(Request.Turn.getDefaultInstance()));
+            for (int j = 1; j <= 2; j++) {
+                running.add(ask(node, widened(queueing(key, holder + 2L * i + j), WIDE)));
+            }
+        }
+        Response free = await(ask(node, widened(queueing(HOT, timestamp()), moreKeys)));
+        assertThat(free.getCode()).isEqualTo(Code.OK);
+        finish();
+    }
+
+    @Test
+    void wideReadsThatWaitForSomeKeysLeaveAPlaceForAnother() {
+        start(3, BUCKETS);
+        long owner = timestamp();
+        List<String> keys = List.of("a/", "b/", "c/", "d/");
+        keys.forEach(key -> send(prewrite(key, owner, "a/", "v")));
+        Host node = leader(0);
+        List<CompletableFuture<Response>> reads = new ArrayList<>();
+        for (String key : keys) {
+            reads.add(ask(node, widened(reading(key), key.equals("d/") ? 0 : WIDE)));
+            world.run(200 * MILLI);
+        }
+        keys.forEach(key -> send(rollback(key, owner)));
+        assertThat(reads).allMatch(read -> await(read).getCode() == Code.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneLargeCommitShutsItsBucketOnlyIfThatHasNoMajority(boolean isLost) {
+        controlNodes = 3;
+        start(3, BUCKETS);
+        Host node = leader(0);
+        List<Host> others = followers(0);
+        Request.Builder large = about("thin commits", HOT, timestamp());
+        for (int i = 0; i < WIDE; i++) {
+            large.getCoordinateBuilder().getCommitBuilder().addWritesBuilder().setKey(name(keyIn(0, BUCKETS, i + "-")));
+        }
+        Request.Builder small = about("thin commits", keyIn(0, BUCKETS, "small"), timestamp());
+        List<Runnable> mends =
+                others.stream().map(host -> host.slowLog(400 * MILLI)).toList();
+        if (isLost) {
+            others.forEach(Host::crash);
+            seconds(5);
+        }
+        running.add(ask(node, large));
+        world.run(200 * MILLI);
+        assertThat(await(ask(node, small)).getCode()).isEqualTo(isLost ? Code.OVERLOADED : Code.OK);
+        mends.forEach(Runnable::run);
+        others.stream().filter(host -> !host.isUp()).forEach(Host::start);
+        finish();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"released", "closed", "closed and direct", "silent"})
     void theNextWriterDoesNotWaitForThoseThatHaveGone(String how) {
         start(3, BUCKETS);
@@ -304,8 +368,18 @@ class WaitingTest extends Script {
     }
 
     private static Request.Builder queueing(long ticket) {
-        Request.Builder read = reading(HOT);
-        read.getCoordinateBuilder().setTicket(ticket).getReadBuilder().addTurns(name(HOT));
+        return queueing(HOT, ticket);
+    }
+
+    private static Request.Builder queueing(String key, long ticket) {
+        Request.Builder read = reading(key);
+        read.getCoordinateBuilder().setTicket(ticket).getReadBuilder().addTurns(name(key));
+        return read;
+    }
+
+    private static Request.Builder widened(Request.Builder read, int moreKeys) {
+        IntStream.range(0, moreKeys)
+                .forEach(i -> read.getCoordinateBuilder().getReadBuilder().addKeys(name("more" + i + "/")));
         return read;
     }
 
