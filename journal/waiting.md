@@ -15,7 +15,7 @@ One alone gets half, and many share it without anybody counting them. A full lin
 | The router (`WaitingCalls`) | 1/4 | 1/8 | The leader, for turns and locks. The router, for a missing leader, and for forwards and relayed reads after 100 ms. Once half of the limit is taken, prewrites and unconfirmed reads are charged as they arrive, and other writes after 100 ms. |
 | A coordinator (`WaitingSteps`) | 1/8 | 1/16 | Either coordinator, through `Coordinator.Asker`: at once for a turn, and else after 100 ms without progress. |
 
-A request counts by its keys or its bytes, whichever is the larger share of its limit. One that does not wait touches no map and allocates nothing more.
+A request counts by its keys or its bytes, whichever is the larger share of its limit. The first in a line counts as one, or [two wide ones would fill a part](bugs/wide-waiters-shut-out-other-keys.md). One that does not wait touches no map and allocates nothing more.
 
 **What ends a wait has room.** Waiters still count against the old limits, so memory is bounded as before, but they can't take the last quarter. A decision or a rollback is never turned away before it has had its effect. In a line those rank first, and then prewrites and the reads of a turn's holder.
 A coordinated commit is never cut short: it only keeps new commits away from its bucket.
@@ -64,7 +64,7 @@ The assertion that the short way agrees with the general one (`StepAsCall`) foun
 
 - **A slow peer is no cause of its own.** Its buckets share the part for buckets. With thousands of them each line is short, and a sound bucket's is as short while the node is crowded.
 - **Beside starved followers other programs are still slow.** No sound node reaches its limit any more, but they turn away two million requests in 40 s, and the calm program's p99 was 14 s. Its keys were in all buckets, so this does not say how the sound ones fared.
-  Permits must go by the work in progress. The room's use by name would be a signal, from where the cause is. A transaction that is refused one lock keeps its others, each of those draws checks from resolvers, and its prewrites come again every 128 ms.
+  `PermitsTest` has the case, as a known issue. Permits must go by the work in progress. The room's use by name would be a signal, from where the cause is. A transaction that is refused one lock keeps its others, each of those draws checks from resolvers, and its prewrites come again every 128 ms.
 - **A resent prewrite can be refused though its lock is in the log.** Serving it would cost nothing, and end its transaction sooner.
 - **First attempts come in bursts.** Each reads the hot key before it learns to queue, so 32,000 that start together can still reach the limit for a moment. That too is for permits.
 - **The node can't know of `asyncio.timeout`.** If a queue is longer than that, turns go to callers who are about to be cancelled. The store's own `timeout` has no such loss.

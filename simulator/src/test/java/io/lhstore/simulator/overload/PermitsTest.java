@@ -9,12 +9,14 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.admin.survey.NodeTrouble;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.cluster.Limps;
 import io.lhstore.simulator.load.Worker;
 import io.lhstore.simulator.script.Script;
 import io.lhstore.simulator.world.Host;
@@ -120,8 +122,13 @@ class PermitsTest extends Script {
     }
 
     private void start(double speed, long oneWay) {
-        settings = settings.with(Setting.SLOW_MILLIS, 0).with(Setting.LEAST_SHARE, 32);
-        start(3, BUCKETS);
+        settings = settings.with(Setting.SLOW_MILLIS, 0);
+        start(3, speed, oneWay);
+    }
+
+    private void start(int nodes, double speed, long oneWay) {
+        settings = settings.with(Setting.LEAST_SHARE, 32);
+        start(nodes, BUCKETS);
         cluster.crowd = 1000;
         cluster.wires.setWeather(new Weather(0, 0, Latency.steady(oneWay)));
         cluster.wires.keepOrder();
@@ -423,6 +430,35 @@ class PermitsTest extends Script {
         }
         assertThat(commits[0] / 3).isGreaterThan(calm);
         assertThat(locks / samples).as("of the 4,200 that they would take").isLessThan(1000);
+    }
+
+    /** The two lead nothing, but some buckets need one of them for a majority. */
+    @KnownIssue("the flood waits for permits")
+    void aFloodBesideStarvedFollowersWaitsOutsideTheSoundNodes() {
+        settings = settings.with(Setting.REQUEST_LIMIT, 400);
+        controlNodes = 3;
+        start(5, 0.15, MILLI);
+        seconds(10);
+        List<Host> starved = followers(1);
+        Limps limps = new Limps(cluster);
+        starved.forEach(host -> limps.stutter(host, 188 * MILLI, 200 * MILLI));
+        until(
+                "they are set aside",
+                () -> starved.stream()
+                        .allMatch(host -> host.inspect().getLeadsList().isEmpty()));
+        options = options.with(Options.Path.DIRECT);
+        keysEach = 4;
+        Crowd flood = new Crowd(50, 20);
+        seconds(3);
+        long before = refusals();
+        int commits = flood.rate();
+
+        assertThat(commits).isPositive();
+        assertThat(refusals() - before).as("the flood waits for permits").isLessThan(commits / 10);
+    }
+
+    private long refusals() {
+        return counted("refused_waiting") + counted("refused_requests");
     }
 
     @Test
