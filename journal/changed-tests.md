@@ -857,3 +857,13 @@ By a model that had written none of these. It read the changes, and did not run 
 | `MergesAndVersionsTest`, `test_recipes.py`: versions | As strict. They no longer fix the first number, by design, but demand that the head names the newest, and count the row's columns exactly. Only Python's still demands consecutive numbers. |
 | `test_recipes.py`: the counter | As strict: a fold keeps one column of 40, and a new case fixes which. |
 | `MovingInTest`, `RepeatedCommandTest`, `SweepCommandsTest`, `BackupTest` | Stricter: only signatures changed, and cases were added. |
+
+### Waiting requests
+
+By a model that had written none of these. Its two added assertions have had no second reading.
+
+| test | verdict |
+|---|---|
+| `RefusalsTest.readsThatWaitForALockLeaveRoomForItsEnd` | **It was weaker than it had to be.** The old form was wrong to let one lock's readers fill the limit. But it also showed a rollback passing a node that was at its limit, and neither new case did. `readsAreRefusedBeyondTheLimitOnRequests` now does. |
+| `LongReadsTest.waitingReadsOfLongKeysAreBoundedByTheirBytes` | **It was weaker than it had to be.** Its bound is tighter, and `soAreReadsThatWaitForNoLock` keeps the old one. But no case still showed a short key being let in while long ones fill the room for bytes. The second now does. |
+| `LastForwardTest.announcementsDoNotWearDownTheLimitOnRequests` | As strict: the same announcements, limit and bounds. Only the reads that measure the limit are others. |

@@ -1,5 +1,6 @@
 package io.lhstore.simulator.overload;
 
+import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.ConflictException;
@@ -116,7 +117,10 @@ class RefusalsTest extends Script {
                 .mapToObj(key -> ask(leader(0), rollback(key + "/", start)))
                 .toList();
         assertRefused(getAt("k/", start), Code.OVERLOADED, "requests");
+        var beyond = ask(leader(0), rollback("k/", start));
+        world.run(10 * MILLI);
         entries.release();
+        assertThat(await(beyond).getCode()).as("what ends a transaction").isEqualTo(Code.OK);
         rollbacks.forEach(answer -> assertThat(await(answer).getCode()).isEqualTo(Code.OK));
     }
 

@@ -60,9 +60,11 @@ class LongReadsTest extends Script {
                         ask(leader, getAt("k".repeat(8000) + "/", beyondAnyLease)))
                 .limit(40)
                 .toList();
+        var ofShortKey = ask(leader, getAt("short/", beyondAnyLease));
         world.run(50 * MILLI);
         repair.run();
 
+        assertThat(ofShortKey).as("is let in").isNotDone();
         assertThat(reads.stream().filter(read -> !read.isDone())).hasSizeBetween(12, 14);
         assertThat(reads.stream().filter(CompletableFuture::isDone))
                 .allMatch(read -> read.join().getCode() == Code.OVERLOADED);
