@@ -867,3 +867,16 @@ By a model that had written none of these. Its two added assertions have had no 
 | `RefusalsTest.readsThatWaitForALockLeaveRoomForItsEnd` | **It was weaker than it had to be.** The old form was wrong to let one lock's readers fill the limit. But it also showed a rollback passing a node that was at its limit, and neither new case did. `readsAreRefusedBeyondTheLimitOnRequests` now does. |
 | `LongReadsTest.waitingReadsOfLongKeysAreBoundedByTheirBytes` | **It was weaker than it had to be.** Its bound is tighter, and `soAreReadsThatWaitForNoLock` keeps the old one. But no case still showed a short key being let in while long ones fill the room for bytes. The second now does. |
 | `LastForwardTest.announcementsDoNotWearDownTheLimitOnRequests` | As strict: the same announcements, limit and bounds. Only the reads that measure the limit are others. |
+
+### Recipes' lookalikes, and the paused reader again
+
+By a model that had written none of these. It read the changes, and ran neither the old forms nor the planted bugs.
+
+| test | verdict |
+|---|---|
+| `ObserverCatalogTest`, an older release's observer | The old form was wrong: it demanded that the upgrade silence an observer, which [missed deletions](bugs/upgraded-observer-misses-deleted-terms.md). The new one still demands exactly one new version, and adds a later observer and a drop. |
+| `Sweeping`, `SweepCheck`, `ObserverCheck` | The old form was wrong: it demanded that rows of no index be passed over. Both kinds are now checked both ways, and a voucher is judged by its key's own write. But sparing is tried on one row, where it was a quarter of them, and a sweep that deleted the number of rows would show only by the terms that go next. |
+| `SourceHistory` | As strict: a voucher names no observer, so no notification can be expected under its name. |
+| `test_recipe_upkeep.py` | As strict: the one limit became two, and both get the old value. With `raising=False`, a renamed limit would go unnoticed. |
+| Three plants of sweeps and observers | Each plants the same mistake in the moved code. |
+| `test_feeds.py`, the paused reader, against 0.7.0's | With a renewed lease it is stricter: the exact list, and nothing a third time. **With a new lease, the only case of the old form, it allows one more repeat,** of one named key and value. The old form asked for more than the promise, which is at least once. All that guards against a loss or an older value is still demanded. |
