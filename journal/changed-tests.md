@@ -880,3 +880,15 @@ By a model that had written none of these. It read the changes, and ran neither 
 | `test_recipe_upkeep.py` | As strict: the one limit became two, and both get the old value. With `raising=False`, a renamed limit would go unnoticed. |
 | Three plants of sweeps and observers | Each plants the same mistake in the moved code. |
 | `test_feeds.py`, the paused reader, against 0.7.0's | With a renewed lease it is stricter: the exact list, and nothing a third time. **With a new lease, the only case of the old form, it allows one more repeat,** of one named key and value. The old form asked for more than the promise, which is at least once. All that guards against a loss or an older value is still demanded. |
+
+### Storage's threads and recoveries
+
+By a model that had written none of these. It read the changes, and did not run the old forms.
+
+| test | verdict |
+|---|---|
+| `ValueLogTest`, a check beside a punch | As strict. The flag that is gone was set by a salvage or a suspicion, and each now fails the test. |
+| `RecoveredStandbyTest.soItDoesIfTheRecoveryEndsAnUpgrade` | As strict for what is still allowed: the old form recovered at level 6, which served half transactions and is now refused. **It covers less:** no test now has a standby that 0.6.0 stopped after a recovery go on after the upgrade, though the code for that stays. |
+| `LossesTest`, `DiagnosisTest` | As strict: only their fixtures' levels rose, and no assertion changed. `RecoveryInUpgradeTest` has the refusal and the wait that the old levels would now meet. |
+| `LossCheck` | Stricter: it no longer excuses a recovery at a lower level. |
+| `EarlyPromotionTest` | As strict: its setup was split in the same order, and a case was added. |
