@@ -50,6 +50,9 @@ public final class Mender implements Mending {
     private final Patience patience;
     private final Donor donor;
     private final RowCheck check;
+    /** A recovery deletes all other copies, so a reading that was made for a snapshot before it will not do. */
+    private final RowCheck survivorCheck;
+
     private final Voucher voucher;
     private final OldRows oldRows;
     private final Keeper keeper;
@@ -82,6 +85,7 @@ public final class Mender implements Mending {
         this.context = context;
         this.replicas = replicas;
         check = new RowCheck(context);
+        survivorCheck = new RowCheck(context);
         voucher = new Voucher(context, replicas);
         oldRows = new OldRows(context, this::isRemoved);
         patience = new Patience(context);
@@ -161,7 +165,7 @@ public final class Mender implements Mending {
 
     @Override
     public @Nullable List<Hole> mendSurvivor(Range range, Runnable then) {
-        if (!check.isRecent(range, then)) {
+        if (!survivorCheck.isRecent(range, then)) {
             return null;
         }
         Holes left = new Holes(context.rows.holes().within(Span.of(range)));
