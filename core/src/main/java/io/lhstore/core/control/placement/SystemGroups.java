@@ -21,8 +21,11 @@ public final class SystemGroups {
     private static final int LARGE = 5;
     private static final int SMALL = 3;
 
-    /** In times that it takes to count as down. However soon buckets are repaired, a slow restart costs no seat. */
-    private static final int SEAT_PATIENCE = 10;
+    /**
+     * In times that it takes to count as down. However soon buckets are repaired, a slow restart costs no seat. It is no
+     * less than their usual wait, since the move may change the leader, and a new one begins that wait again.
+     */
+    private static final int SEAT_PATIENCE = 11;
 
     private final Plan plan;
     private final Roster roster;
@@ -128,13 +131,14 @@ public final class SystemGroups {
     }
 
     /**
-     * If several restart together, these groups need all their voters. So one that is dead, and that nobody can replace,
-     * is left out until it returns. The other four bear one more failure with it or without it.
+     * If several restart together, these groups need all their voters. So one that is dead is left out, even while
+     * its buckets wait for it, until it returns or a spare takes the seat. The other four bear one more failure with it
+     * or without it. A zone that is waited for keeps its seat, which would else give another zone a majority.
      */
     private void dropDeadSeat(List<NodeLoad> seats) {
         long since = plan.now() - SEAT_PATIENCE * settings.get(Setting.DOWN_MILLIS);
         if (seats.size() == LARGE && count(seats, host -> !host.live) == 1) {
-            seats.removeIf(host -> host.member.getLost() && host.isSilentSince(since));
+            seats.removeIf(host -> host.isSilentSince(since) && (host.member.getLost() || !host.inLostZone));
         }
     }
 
