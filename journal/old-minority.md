@@ -1,11 +1,11 @@
-# Two old copies among the control group's five
+# Two old copies among five
 
 The [restart rule](restarts.md) takes a majority plus one of restarted disks, which bears one old copy. Buckets bear more, since [the control group checks their disks](marks.md). Nobody checks its own, and in three zones one zone has two of its five.
 So restoring one zone from images [lost commits](bugs/control-group-trusts-two-old-copies.md), with only one old copy in each bucket.
 
 ## The rule
 
-The control group and the oracle need a proven majority, or all their votes intact. `Votes.neededOfRestarted` says so for Raft and for `status`. A bench's pair of three is unchanged: each of it has every commit, and one is no copy.
+Every group needs a proven majority, or all its votes intact. With up to four votes, that is the old rule. A bench's pair of three is unchanged: each of it has every commit, and one is no copy.
 
 The [model](release-model/run.sh) had only been run with one old disk. It now has the setting `control`, which is run with two.
 
@@ -36,7 +36,8 @@ Never taking a restarted quorum of four would do too, but a power loss in mid-mo
 
 - **Three voters** bear one old copy, as before. Two are their majority, and the model loses a commit in run 46. That holds for copies from when the group had three, also once it has five.
 - **The oracle** is checked by the control group, but not for copies from the last two seconds, and a repeated timestamp harms every bucket. It is mostly on the same nodes, and waits for that group anyway, so it has the same rule.
-- **Buckets with five replicas** keep four of five. Otherwise one dead node and a zone's restart would stop them, where three replicas serve. Two copies are detected unless both are from their nodes' last two seconds, which is the limit that three replicas have.
+- **Buckets with five replicas** kept four of five at first, to spare them the wait below. Two copies from their nodes' last two seconds then [lost a commit](bugs/five-replicas-trust-two-fresh-copies.md), though they are no majority. With the same rule, the model is clean in three million runs with two old disks, releases, splits and moves, and Raft no longer asks which group it is.
+  Their wait lasts until the dead replica is replaced, and so for good on five nodes. There, five replicas need an operator after a power loss where three do not. Benching one of five would end that, but a second crash would then wait for the benched node. Leaving a dead replica out, as below, was not tried.
 - **Nodes of 0.7.0** count as before when they lead or campaign. Each new quorum is an old one too, so the two mix, and no feature level is needed.
 
 ## The added wait
@@ -57,6 +58,8 @@ With a spare node, the exposure ends when the seat is replaced, after 33 s. On f
 | Never | Built first. On five nodes, the most common size, one dead machine and a later power loss stopped the cluster. |
 | After 3 s, as with a bench | Not built. Every slow restart would change the voters four times and copy the table. |
 | Once the node counts as lost | With a repair time of 1 s, a node that was away for 20 s lost its seat and the lead of the oracle, and `LaggardTest` failed. |
-| The same, but only after 30 s of silence | Chosen. |
+| The same, but only after 30 s of silence | Built next. Under maintenance or a long repair time nobody counts as lost, so a power loss [stopped the cluster](bugs/dead-seat-outlasts-maintenance.md) for hours, even with a spare. |
+| After 30 s, lost or not | `LinkFaultsTest` failed. By reading, the move changed the leader 3 s before a repair was due, which began that wait again. |
+| After 33 s of silence, unless its zone is waited for | Chosen. That zone's seat has nowhere to go but to a majority in another. Left out, it could not help if a second zone were lost for good, and a `node trust` would become a recovery. |
 
 That has a price of its own. If two of the four then fail and the first node returns, it can't make a majority, where before it could after `node trust`, or at once if it had only been cut off. One of the two must return, or the group be recovered.

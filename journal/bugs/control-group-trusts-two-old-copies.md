@@ -13,7 +13,7 @@ The fifth node, which had the true history, twice exited with "a change does not
 
 The exit follows from that, by reading. A follower takes an append at or below its commit index without comparing terms, so that node applied the other history's next change to its own table. To stop was right.
 
-**Fix.** The control group and the oracle need [three proven votes or all five](../old-minority.md), and their fifth voter shares a vote on its way in and out. A lost one that nobody can replace is left out. The exit's message names the likely cause.
+**Fix.** The control group and the oracle need [three proven votes or all five](../old-minority.md), and their fifth voter shares a vote on its way in and out. A dead one that nobody can replace is left out. The exit's message names the likely cause.
 
 On real processes, the first case now waits. Once the fifth node is started, it catches both copies and does not exit, and the `node trust --all` that `status` names brings back all 200 new values.
 

@@ -51,11 +51,7 @@ final class Attendance {
     /** Whether the voters are a quorum in these standings. */
     boolean areQuorum(Function<Progress, Standing> agreement) {
         return Quorum.reached(
-                raft.group(),
-                log.configuration(),
-                node -> agreement.apply(Objects.requireNonNull(progress(node))),
-                self.node,
-                host);
+                log.configuration(), node -> agreement.apply(Objects.requireNonNull(progress(node))), self.node, host);
     }
 
     /** The highest index or round that a quorum has agreed to, or the one that is already known if that is higher. */

@@ -22,7 +22,6 @@ final class Candidate {
     /** Whether it waits for the control group to record its term. */
     boolean isClaiming;
 
-    private final int group;
     private final int self;
     private final RaftHost host;
     private final Configuration configuration;
@@ -31,14 +30,12 @@ final class Candidate {
 
     /** @param earlierBoots for some nodes, a start that was heard from before this campaign began */
     Candidate(
-            int group,
             int self,
             boolean preVote,
             long term,
             Configuration configuration,
             Map<Integer, Long> earlierBoots,
             RaftHost host) {
-        this.group = group;
         this.self = self;
         this.host = host;
         this.preVote = preVote;
@@ -89,7 +86,7 @@ final class Candidate {
 
     private boolean isElectedBy(IntFunction<Standing> agreement) {
         return Quorum.reached(
-                group, configuration, voter -> objects(voter) ? Standing.VOID : agreement.apply(voter), self, host);
+                configuration, voter -> objects(voter) ? Standing.VOID : agreement.apply(voter), self, host);
     }
 
     private boolean objects(int voter) {
@@ -97,8 +94,7 @@ final class Candidate {
     }
 
     private Optional<List<Integer>> backers(IntFunction<Standing> agreement) {
-        if (configuration.getBench().getRegistrar() == 0
-                || !Quorum.reached(group, configuration, agreement, self, host)) {
+        if (configuration.getBench().getRegistrar() == 0 || !Quorum.reached(configuration, agreement, self, host)) {
             return Optional.empty();
         }
         // A proven replica knows what has become of its own grant.

@@ -45,8 +45,8 @@ class SharedVoteTest {
         for (int each = 0; each < Math.powExact(kinds, 4); each++) {
             int digits = each;
             IntFunction<Standing> agreement = voter -> STANDINGS.get(digits / Math.powExact(kinds, voter) % kinds);
-            assertThat(Quorum.isOrdinary(0, during, agreement))
-                    .isEqualTo(Quorum.isOrdinary(0, before, agreement) && Quorum.isOrdinary(0, after, agreement));
+            assertThat(Quorum.isOrdinary(during, agreement))
+                    .isEqualTo(Quorum.isOrdinary(before, agreement) && Quorum.isOrdinary(after, agreement));
         }
     }
 }

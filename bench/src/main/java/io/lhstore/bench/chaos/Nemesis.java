@@ -61,6 +61,9 @@ final class Nemesis {
     /** The promised 3 s, and a second for the groups to agree. */
     private static final Duration UNTIL_BENCHED = Duration.ofSeconds(4);
 
+    /** With the time until it is benched, the promised 33 s and a failover. */
+    private static final Duration UNTIL_UNSEATED = Duration.ofSeconds(35);
+
     /** A paused process still ends the system calls that it is in. */
     private static final Duration LAST_WRITES = Duration.ofSeconds(1);
 
@@ -181,8 +184,8 @@ final class Nemesis {
     }
 
     /**
-     * The node stays dead, and every group must serve again with no operator. Only if several restart together may the
-     * control group and the oracle wait for one, and no bucket may then need the trust that they get.
+     * The node stays dead, and every group must serve again with no operator. Only buckets of five replicas may wait for
+     * one, if several restart together.
      */
     private void restartBeside(int dead) {
         kill(dead);
@@ -194,19 +197,33 @@ final class Nemesis {
         List<Integer> restarted = !atOnce && random.nextInt(3) == 0
                 ? members.stream().filter(node -> node != dead).toList()
                 : List.of(anyMemberBut(dead));
+        boolean hasFiveSeats = restarted.size() >= 4;
+        if (hasFiveSeats) {
+            // Its buckets must stay benched, and not be repaired, while the control group gives up its seat.
+            admin.maintenance(UNTIL_UNSEATED.multipliedBy(10));
+            Patience.sleep(UNTIL_UNSEATED);
+        }
         journal.say("  " + restarted + " restarted beside it" + (atOnce ? " at once" : ""));
         restarted.forEach(atOnce || random.nextBoolean() ? cluster::stop : cluster::kill);
         restarted.parallelStream().forEach(cluster::start);
         Patience.await("a leader for every group", () -> {
             Status status = admin.status();
-            if (restarted.size() > 1
-                    && status.problems().stream().noneMatch(problem -> problem.matches("[^:]*bucket.*node trust.*"))) {
-                trustAsAdvised(String.join(" ", status.problems()), dead);
+            if (hasFiveSeats && status.replicas() > 3) {
+                trustAsAdvised(problemsThat("[^:]*bucket.*", status), dead);
             }
             return status.leaderless() + status.exposed() == 0
                     ? null
                     : status.problems().toString();
         });
+        if (hasFiveSeats) {
+            admin.maintenance(Duration.ZERO);
+        }
+    }
+
+    private static String problemsThat(String pattern, Status status) {
+        return status.problems().stream()
+                .filter(problem -> problem.matches(pattern))
+                .collect(Collectors.joining(" "));
     }
 
     private void separate(List<Integer> side) {
@@ -250,9 +267,7 @@ final class Nemesis {
     private void awaitRefill(int forgetful) {
         Patience.await("node " + forgetful + " being refilled", () -> {
             Status status = admin.status();
-            String problems = status.problems().stream()
-                    .filter(problem -> problem.contains("empty"))
-                    .collect(Collectors.joining(" "));
+            String problems = problemsThat(".*empty.*", status);
             trustAsAdvised(problems, forgetful);
             // A node that has only just started may not have said yet what it lacks.
             boolean filled = problems.isEmpty() && status.leaderless() + status.underReplicated() == 0;

@@ -60,11 +60,15 @@ record VoteSharing(int group, Configuration before, List<Integer> wanted, Layout
      * in a bench needs the whole pair anyway.
      */
     private boolean sharesOddVote(int votes) {
-        return !Groups.isBucket(group)
+        return mustBearTwoCopies()
                 && votes >= 4
                 && votes % 2 == 0
                 && !before.hasBench()
                 && !Plants.isOn("fifth-vote-changes-at-once");
+    }
+
+    private boolean mustBearTwoCopies() {
+        return !Groups.isBucket(group) || layout.replicaCount() > 3;
     }
 
     private boolean isAiling(List<Integer> vote) {
@@ -75,7 +79,7 @@ record VoteSharing(int group, Configuration before, List<Integer> wanted, Layout
     Optional<Configuration> parted() {
         // An even number of votes bears no more failures than one fewer, but it does bear one more old copy.
         boolean needsMore = wanted.size() % 2 == 1
-                || !Groups.isBucket(group)
+                || mustBearTwoCopies()
                 || votesAmong(wanted).stream().mapToInt(vote -> vote.size() - 1).sum() > 1;
         for (List<Integer> vote : Votes.of(before)) {
             List<Integer> staying = vote.stream().filter(wanted::contains).toList();

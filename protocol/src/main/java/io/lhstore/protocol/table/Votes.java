@@ -1,7 +1,5 @@
 package io.lhstore.protocol.table;
 
-import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.SharedVote;
@@ -40,16 +38,6 @@ public final class Votes {
     /** Whether the voters that pass the test have most of the votes. */
     public static boolean areMajority(Configuration configuration, Predicate<Integer> test) {
         return count(configuration, test) > of(configuration).size() / 2;
-    }
-
-    /**
-     * How many of a group's votes are a quorum if their disks may be old copies. One more than a majority bears one such
-     * disk, and the control group detects a bucket's others. Nobody does that for the control group, and no bucket is
-     * right beside an oracle that has gone back. So those two take all votes, which bears any minority.
-     */
-    public static int neededOfRestarted(int group, int votes) {
-        boolean bearsOne = Groups.isBucket(group) || Plants.isOn("control-group-trusts-four");
-        return bearsOne ? Math.min(votes, votes / 2 + 2) : votes;
     }
 
     /** The votes whose voters all pass the test. */

@@ -1,13 +1,17 @@
 package io.lhstore.simulator.identity;
 
+import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Votes;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.script.CopyScript;
 import io.lhstore.simulator.world.Disk;
@@ -16,11 +20,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nobody can check the control group's own disks, so no minority of old copies may complete its quorum. */
+/** No minority of old copies may complete a quorum, even if nobody can detect them, as with the control group's own disks. */
 class OldMinorityTest extends CopyScript {
     @ParameterizedTest(name = "the two that lag have restarted: {0}")
     @ValueSource(booleans = {true, false})
@@ -86,6 +91,28 @@ class OldMinorityTest extends CopyScript {
         assertThat(valueOf(KEY)).isEqualTo("acknowledged");
     }
 
+    /** The control group checks a bucket's disks, but has not recorded their last moments. */
+    @Test
+    void norDoTwoFreshCopiesOfFiveReplicas() {
+        controlNodes = 5;
+        replicas = 5;
+        start(5, 1);
+        put(KEY, "kept");
+        List<Host> outdated = List.of(leader(0), followers(0).getFirst());
+        Host holder = followers(0).get(1);
+        followers(0).subList(2, 4).forEach(Host::crash);
+        List<Disk> copies = copiesOf(outdated);
+        commitUnrecorded(KEY, "acknowledged");
+
+        cluster.running().forEach(Host::crash);
+        restartOn(outdated, copies);
+        othersThan(List.of(outdated.getFirst(), outdated.getLast(), holder)).forEach(Host::start);
+
+        assertRefused(outdated, timestamp());
+        holder.start();
+        assertThat(valueOf(KEY)).isEqualTo("acknowledged");
+    }
+
     @ParameterizedTest(name = "an operator vouches for the disks: {0}")
     @ValueSource(booleans = {true, false})
     void statusNamesBothStepsThatEndTheWaitAfterAPowerLoss(boolean vouches) {
@@ -139,6 +166,42 @@ class OldMinorityTest extends CopyScript {
         eventually(
                 "it has its seat again",
                 () -> cluster.layout.replicas(Groups.CONTROL).contains(id(dead)));
+    }
+
+    @ParameterizedTest(name = "{0} nodes")
+    @ValueSource(ints = {5, 6})
+    void norDoesOneWhileThatNodeIsAwayForMaintenance(int nodes) {
+        start(nodes, 1);
+        put(KEY, "kept");
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setConfigure(AdminRequest.Configure.newBuilder().setMaintenanceMillis(90_000))));
+
+        assertAPowerLossNeedsNobodyWithout(List.of(leader(Groups.ORACLE)));
+    }
+
+    /** That zone keeps a seat while it is waited for, since three in another would be a majority. */
+    @KnownIssue("it serves without an operator")
+    void norDoesOneWhileAZoneIsDown() {
+        zones = 3;
+        start(6, 1);
+        put(KEY, "kept");
+
+        assertAPowerLossNeedsNobodyWithout(in(cluster.host(1).self().getZone(), cluster.hosts()));
+    }
+
+    private void assertAPowerLossNeedsNobodyWithout(List<Host> away) {
+        away.forEach(Host::terminate);
+        seconds(40);
+
+        restart(cluster.running());
+
+        CompletableFuture<Long> write = write(client(), "served", KEY);
+        boolean served = world.runUntil(write::isDone, 20 * SECOND);
+        away.forEach(Host::start);
+        await(write);
+        seconds(50);
+        assertThat(served).as("it serves without an operator").isTrue();
     }
 
     @Test

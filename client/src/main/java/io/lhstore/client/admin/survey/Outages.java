@@ -190,10 +190,7 @@ public final class Outages {
         if (!mayElect && !emptied.isEmpty() && trustHelps) {
             return awaitTrustBeside(emptied, doubted);
         }
-        if (mayElect
-                || upWithout.applyAsInt(emptied) >= neededOfRestarted(group, configuration)
-                || down.isEmpty()
-                || (blank.isEmpty() && doubted.isEmpty())) {
+        if (mayElect || down.isEmpty() || (blank.isEmpty() && doubted.isEmpty())) {
             return awaitProof(group, configuration, doubted).orElseGet(() -> awaitElection(group, voters));
         }
         boolean startSuffices = emptied.isEmpty() || mayElect(group, configuration, down);
@@ -291,7 +288,7 @@ public final class Outages {
                 .toList();
         return Optional.of("waiting under the restart rule: " + replicas.nodes(doubted)
                 + " restarted, and a restarted disk could be an old copy, so "
-                + (behind.isEmpty() ? "more than a majority must answer" : replicas.nodes(behind) + " must catch up")
+                + (behind.isEmpty() ? "all replicas must answer" : replicas.nodes(behind) + " must catch up")
                 + " first. Check the disks and the network between the nodes; or, only" + trust(doubted));
     }
 
@@ -384,12 +381,7 @@ public final class Outages {
                         || Votes.count(configuration, id -> pair.contains(id) && proven.contains(id)) > 0);
         return pairSuffices
                 || Votes.areMajority(configuration, proven::contains)
-                || (!layout.areTooFew(group, voters.size())
-                        && Votes.count(configuration, intact::contains) >= neededOfRestarted(group, configuration));
-    }
-
-    private static int neededOfRestarted(int group, Configuration configuration) {
-        return Votes.neededOfRestarted(group, Votes.of(configuration).size());
+                || (!layout.areTooFew(group, voters.size()) && intact.containsAll(voters));
     }
 
     private String trust(List<Integer> doubted) {
