@@ -892,3 +892,17 @@ By a model that had written none of these. It read the changes, and did not run 
 | `LossesTest`, `DiagnosisTest` | As strict: only their fixtures' levels rose, and no assertion changed. `RecoveryInUpgradeTest` has the refusal and the wait that the old levels would now meet. |
 | `LossCheck` | Stricter: it no longer excuses a recovery at a lower level. |
 | `EarlyPromotionTest` | As strict: its setup was split in the same order, and a case was added. |
+
+### Keys in doubt
+
+By a model that had written none of these. It read the changes, and did not run the old forms. Its own additions have had no second reading.
+
+| test | verdict |
+|---|---|
+| `DoubtFaultsTest`, what is left of a transaction | Stricter. The old form demanded a wrong answer, that the lost write's key is served as absent. Another absent key of that bucket must still be served. |
+| `EarlyPromotionTest.aRecoveryWhileThePromotionSettles...` | Stricter: the exact list, now with the lost half and both causes. |
+| `RecoveryFaultsTest.theClusterCarriesOnWithoutTheCommand...` | **It was weaker than it had to be.** Its `keep --all` also hid whether the undecided key's mark outlasts the crashes, and whether the other key was refused for the right reason. It now demands the exact list first. |
+| `RecoverCommandTest`, the report's list | As strict for torn keys. It ignores stale ones, but its last scan still demands exactly the torn rows. |
+| `RecoverCommandTest`, `delete --all` | As strict: the same keys must be gone, and no others. It also demands the word that others are left. |
+| `RefillCommitsTest` | As strict: the new argument asks for no cut. |
+| The plant `doubt-misses-torn` | The same fault, in the method to which its line moved. |

@@ -1,6 +1,7 @@
 package io.lhstore.simulator.recovery;
 
 import static io.lhstore.simulator.world.World.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -404,6 +405,9 @@ class RecoveryFaultsTest extends Script {
         });
         assertThat(crashedAt).hasSizeGreaterThan(4);
         // The undecided lock has no footprint, so its transaction may have lost a write of any key.
+        assertThat(new Rescuer(cluster).doubts(timestamp()))
+                .map(doubt -> doubt.cause() + " " + new String(doubt.key().row(), UTF_8))
+                .containsExactlyInAnyOrder("STALE k", "UNDECIDED locked");
         new Rescuer(cluster).keepAll();
         assertThat(get("k/")).isEqualTo("kept");
         Recovery.Plan joined = new Rescuer(cluster).recovery.plan(lost).orElseThrow();
