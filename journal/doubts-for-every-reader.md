@@ -53,6 +53,8 @@ Holding the safe point while a bucket awaits its data would fill the disks durin
 
 ## What is left
 
+Each has a test that is expected to fail, in `DoubtsBesideOtherWorkFaultsTest`.
+
 - Markers are left only for commits from the safe point at the loss on. A torn version from before that, which is overwritten before the refill, leaves no trace. Markers for all versions that touch an excused bucket would end that, and would copy all keys of 0.6.0 at each long outage.
 - A key that a backup lacks because a torn transaction deleted it, and the lost half of a transaction that only a backup shows, are served.
 - A standby or a feed that `keep --all` has freed may deliver a torn value before its repair.

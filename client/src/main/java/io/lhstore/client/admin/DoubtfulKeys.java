@@ -145,7 +145,10 @@ public final class DoubtfulKeys {
 
     private Response ask(ByteString from, Request.Scan.Builder scan, long snapshot) {
         scan.getFilterBuilder().setAllTables(true);
-        return checked(Request.newBuilder().setKey(from).setTimestamp(snapshot).setChanges(scan.setDoubts(true)));
+        return checked(Request.newBuilder()
+                .setKey(from)
+                .setTimestamp(snapshot)
+                .setChanges(scan.setDoubts(true).setSparesStale(true)));
     }
 
     private Response checked(Request.Builder request) {

@@ -40,6 +40,7 @@ final class DoubtfulPages {
 
     private final DoubtCheck check;
     private final boolean lists;
+    private final boolean sparesStale;
     private final boolean skips;
     private final Rows.Query query;
     private final NavigableMap<ByteString, Finding> found = new TreeMap<>(Keys.ORDER);
@@ -50,6 +51,7 @@ final class DoubtfulPages {
     DoubtfulPages(DoubtCheck check, Request.Scan changes, ScanFilter filter, Rows.Query query) {
         this.check = check;
         lists = changes.getDoubts();
+        sparesStale = changes.getSparesStale();
         skips = filter.getSkipUndecided();
         this.query = query;
     }
@@ -120,7 +122,12 @@ final class DoubtfulPages {
 
     /** Null if the page may be shown, though perhaps with gaps. */
     Response.@Nullable Builder refusal() {
-        if (lists || skips) {
+        if (lists && !sparesStale && isLikelySound(found.get(query.prefix()))) {
+            return Response.newBuilder()
+                    .setCode(Response.Code.INVALID)
+                    .setDetail(
+                            "settling a stale key needs lhstore 0.8.0 or later, since an older one may delete sound keys");
+        } else if (lists || skips) {
             return found.values().stream()
                     .filter(finding -> Doubts.awaitsReview(finding.rule()))
                     .findFirst()
@@ -130,6 +137,11 @@ final class DoubtfulPages {
             return stale.getFirst().refusal();
         }
         return found.isEmpty() ? null : found.firstEntry().getValue().refusal();
+    }
+
+    private static boolean isLikelySound(@Nullable Finding finding) {
+        return finding != null
+                && (finding.rule().getLostHalves() || finding.rule().getCause() == Doubt.Cause.LOADED);
     }
 
     boolean shows(ByteString key) {

@@ -329,9 +329,14 @@ public final class Deletions {
 
     /** Whether a deletion that has ended leaves nothing of the value that the key got at that commit. */
     public static boolean took(SweepPlan deletion, ByteString key, long commit) {
-        return (commit < deletion.getTimestamp() || deletion.getRefillsList().contains(commit))
+        return reaches(deletion, commit)
                 && SweepPlans.takes(deletion.getTask(), key)
                 && !(SweepPlans.expires(deletion.getTask()) && CounterColumns.isAddition(key, commit));
+    }
+
+    /** The same for a key that it is sure to match. */
+    public static boolean reaches(SweepPlan deletion, long commit) {
+        return commit < deletion.getTimestamp() || deletion.getRefillsList().contains(commit);
     }
 
     /** Whether the refill does not load that key. The commit is the one in the backup, or 0 if that is unknown. */

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,7 +32,13 @@ public final class Doubts {
     /** The names of the holds that backups take for themselves begin with this. */
     public static final String BACKUP_HOLD = "backup-";
 
+    private static final Pattern BACKUPS_HOLD = Pattern.compile(BACKUP_HOLD + "\\p{XDigit}{16}(-since)?");
+
     private Doubts() {}
+
+    public static boolean isBackupsHold(String name) {
+        return BACKUPS_HOLD.matcher(name).matches();
+    }
 
     /** For the next version of the table. */
     public static RecoveryPlan.Builder add(RecoveryPlan.Builder plan, Doubt.Builder doubt, Layout table) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.Key;
 import io.lhstore.client.admin.KeyInDoubt;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.observe.Backlogs;
@@ -23,11 +24,12 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.protocol.wire.TableOrder;
 import io.lhstore.simulator.Rescuer;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.script.LostSweepsScript;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,13 +58,10 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
         start(BUCKETS, BUCKETS);
         write("old", PAGE);
         Backup backup = backUp();
-        Writes deletion = new Writes();
-        deletion.delete(Recorded.encode(PAGE));
-        deletion.delete(Recorded.encode(LOG));
-        await(on(someone, () -> someone.engine.begin().commit(deletion)));
+        delete(PAGE, LOG);
         loseBesideLocks(backup, Recorded.encode(PAGE));
 
-        assertThat(keptAside()).hasValue("new");
+        assertThat(keptAside()).containsExactly("new");
     }
 
     @Test
@@ -82,7 +81,7 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
         seconds(100);
         loseBesideLocks(backup, Recorded.encode(PAGE));
         expireOnce(90_000);
-        assertThat(keptAside()).hasValue("new");
+        assertThat(keptAside()).containsExactly("new");
 
         world.await(300 * SECOND, () -> keptAside().isEmpty() ? null : "it has yet to expire");
         assertThat(verdicts(List.of(PAGE))).containsExactly(ABSENT);
@@ -92,7 +91,7 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
     void aDeletionTakesAKeyThatOnlyAnUndecidedWriteWouldAdd() {
         start(BUCKETS, BUCKETS);
         loseBesideLocks(backUp(), Recorded.encode(PAGE));
-        assertThat(keptAside()).hasValue("new");
+        assertThat(keptAside()).containsExactly("new");
         end(submit(task(Action.DELETE)));
 
         assertThat(keptAside()).isEmpty();
@@ -120,13 +119,7 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
     void keepingAllAcceptsNothingForAHoldFromBeforeARepair() {
         retentionMillis = 2000;
         tear();
-        long held = timestamp();
-        send(Request.newBuilder()
-                .setAdmin(AdminRequest.newBuilder()
-                        .setHold(HoldOrder.newBuilder()
-                                .setName("before")
-                                .setTimestamp(held)
-                                .setMillis(60_000))));
+        long held = hold("before");
         write("repaired", PAGE);
         keepAll();
         seconds(20);
@@ -156,6 +149,29 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
                 .contains(Recorded.encode(PAGE));
     }
 
+    @KnownIssue("the changes")
+    void withoutATornValueThatWasRepaired() {
+        tear();
+        long stuck = timestamp();
+        write("repaired", PAGE);
+        keepAll();
+
+        assertThat(send(changesAt(stuck)).getEntriesList())
+                .as("the changes")
+                .noneMatch(entry -> entry.getValue().toStringUtf8().endsWith("torn"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"before", "backup-before-release"})
+    void anOperatorsHoldIsNoBackupsWhateverItsName(String name) {
+        tear();
+        long held = hold(name);
+        write("repaired", PAGE);
+        keepAll();
+
+        assertThatThrownBy(() -> send(changesAt(held))).hasMessageContaining("in doubt");
+    }
+
     @Test
     void theRowThatLostItsWriteIsRefusedUntilItIsWritten() {
         tear();
@@ -164,6 +180,17 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
 
         write("repaired", LOG);
         assertThat(verdicts(List.of(LOG))).containsExactly("repaired");
+    }
+
+    /** Its {@code doubts delete --all} would delete them all, and it looks each key up before it does. */
+    @Test
+    void aClientOfLevelSevenCannotSettleTheKeysOfThatRow() {
+        tear();
+
+        assertThat(send(lookUpDoubt(PAGE)).getDoubtfulList()).hasSize(1);
+        assertThatThrownBy(() -> send(lookUpDoubt(LOG))).hasMessageContaining("0.8.0");
+        assertThat(new Rescuer(cluster).recovery.doubts().find(Key.of(LOG.replace("/", "")), timestamp()))
+                .isPresent();
     }
 
     @Test
@@ -198,6 +225,32 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
         assertThat(verdicts(List.of(LOG))).as("the key that lost its write").containsExactly(IN_DOUBT);
     }
 
+    @KnownIssue("the deleted key")
+    void soIsAKeyThatOnlyTheNewerBackupShowsAsDeleted() {
+        start(BUCKETS, BUCKETS);
+        write("old", LOG, PAGE);
+        refillFromBackupsAround(true, () -> delete(LOG, PAGE));
+
+        assertThat(verdicts(List.of(LOG, PAGE))).as("the deleted key").endsWith(IN_DOUBT);
+    }
+
+    @Test
+    void soIsABackupsKeyInANamedTable() {
+        start(BUCKETS, BUCKETS);
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setTable(TableOrder.newBuilder()
+                                .setName("pages")
+                                .setCreate(true)
+                                .setNow(timestamp()))));
+        seconds(2);
+        long table = cluster.layout.catalog().named("pages").orElseThrow().getId();
+        String page = keyIn(1, BUCKETS, "@%016x:site".formatted(table));
+        refillFromBackupsAround(true, () -> write("new", LOG, page));
+
+        assertThat(verdicts(List.of(page))).containsExactly(IN_DOUBT);
+    }
+
     @Test
     void aBucketThatIsOpenedEmptyLeavesRestoredKeysInDoubt() {
         start(BUCKETS, BUCKETS);
@@ -213,29 +266,58 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
 
     @Test
     void theNotificationOfAnUndecidedRunIsParkedInASoundBucket() {
-        start(BUCKETS, BUCKETS);
-        send(Request.newBuilder()
-                .setAdmin(AdminRequest.newBuilder()
-                        .setDefineObserver(
-                                ObserverDefinition.newBuilder().setName("bill").setColumnPrefix(ByteString.EMPTY))));
-        seconds(2);
+        startWithObserver();
         Backup backup = backUp();
         write("placed", PAGE, OLDER);
         seconds(2);
         loseBesideLocks(backup, Notices.notice("bill", Recorded.encode(PAGE)));
         seconds(5);
 
-        List<BucketBacklog.Observer> backlogs = await(on(someone, () -> Backlogs.ofAll(someone.engine))).stream()
+        assertThat(count(BucketBacklog.Observer::getParked)).isOne();
+        assertThat(count(BucketBacklog.Observer::getPending)).isOne();
+    }
+
+    @KnownIssue("the parked notifications")
+    void soIsTheTriggerOfAnUndecidedTransaction() {
+        startWithObserver();
+        Backup backup = backUp();
+        long start = timestamp();
+        loseBesideLocks(backup, start, Notices.trigger("bill", Recorded.encode(PAGE), start), "new");
+        seconds(5);
+
+        assertThat(count(BucketBacklog.Observer::getPending)).isZero();
+        assertThat(count(BucketBacklog.Observer::getParked))
+                .as("the parked notifications")
+                .isOne();
+    }
+
+    /** The first may have committed, and the second not. */
+    @KnownIssue("the writes that are kept aside")
+    void bothUndecidedWritesOfAKeyAreKeptAside() {
+        start(BUCKETS, BUCKETS);
+        Backup backup = backUp();
+        for (String value : List.of("first", "second")) {
+            loseBesideLocks(backup, timestamp(), Recorded.encode(PAGE), value);
+            assertThat(keptAside()).contains(value);
+        }
+
+        assertThat(keptAside()).as("the writes that are kept aside").contains("first");
+    }
+
+    private void startWithObserver() {
+        start(BUCKETS, BUCKETS);
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(
+                                ObserverDefinition.newBuilder().setName("bill").setColumnPrefix(ByteString.EMPTY))));
+        seconds(2);
+    }
+
+    private long count(ToLongFunction<BucketBacklog.Observer> notifications) {
+        return await(on(someone, () -> Backlogs.ofAll(someone.engine))).stream()
                 .flatMap(bucket -> bucket.getObserversList().stream())
-                .toList();
-        assertThat(backlogs.stream()
-                        .mapToLong(BucketBacklog.Observer::getParked)
-                        .sum())
-                .isOne();
-        assertThat(backlogs.stream()
-                        .mapToLong(BucketBacklog.Observer::getPending)
-                        .sum())
-                .isOne();
+                .mapToLong(notifications)
+                .sum();
     }
 
     private void overwriteWhileTheBucketAwaitsItsData(int secondsBeforeTheLoss) {
@@ -255,8 +337,12 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
     private void refillFromTwoBackups(boolean newerFirst) {
         start(BUCKETS, BUCKETS);
         write("old", LOG, PAGE, OLDER);
+        refillFromBackupsAround(newerFirst, () -> write("new", LOG, PAGE));
+    }
+
+    private void refillFromBackupsAround(boolean newerFirst, Runnable transaction) {
         Backup older = backUp();
-        write("new", LOG, PAGE);
+        transaction.run();
         Backup newer = backUp();
         for (int bucket : newerFirst ? List.of(1, 0) : List.of(0, 1)) {
             lose(bucket);
@@ -274,12 +360,15 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
         refill(0, backup);
     }
 
-    /** The transaction's primary is in the lost bucket. */
     private void loseBesideLocks(Backup backup, ByteString other) {
+        loseBesideLocks(backup, timestamp(), other, "new");
+    }
+
+    /** The transaction's primary is in the lost bucket. */
+    private void loseBesideLocks(Backup backup, long start, ByteString other, String value) {
         List<ByteString> keys = List.of(Recorded.encode(LOG), other);
-        long start = timestamp();
         for (ByteString key : keys) {
-            Request.Builder lock = prewrite(LOG, start, LOG, "\0new").setKey(key);
+            Request.Builder lock = prewrite(LOG, start, LOG, "\0" + value).setKey(key);
             lock.getPrewriteBuilder().setFootprint(Footprints.of(keys));
             if (!key.equals(Notices.subjectOrSelf(key))) {
                 lock.getPrewriteBuilder().clearValue();
@@ -288,6 +377,17 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
         }
         lose(0);
         refill(0, backup);
+    }
+
+    private long hold(String name) {
+        long held = timestamp();
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setHold(HoldOrder.newBuilder()
+                                .setName(name)
+                                .setTimestamp(held)
+                                .setMillis(60_000))));
+        return held;
     }
 
     private void lose(int bucket) {
@@ -316,17 +416,30 @@ class DoubtsBesideOtherWorkFaultsTest extends LostSweepsScript {
         store(value, List.of(keys));
     }
 
+    private void delete(String... keys) {
+        Writes deletion = new Writes();
+        List.of(keys).forEach(key -> deletion.delete(Recorded.encode(key)));
+        await(on(someone, () -> someone.engine.begin().commit(deletion)));
+    }
+
+    private Request.Builder lookUpDoubt(String key) {
+        return request(key, timestamp())
+                .setChanges(Request.Scan.newBuilder()
+                        .setPrefix(Recorded.encode(key))
+                        .setDoubts(true));
+    }
+
     private static Request.Builder changesAt(long snapshot) {
         return request(PAGE, snapshot).setChanges(Request.Scan.getDefaultInstance());
     }
 
-    private Optional<String> keptAside() {
+    private List<String> keptAside() {
         return new Rescuer(cluster)
                 .doubts(timestamp()).stream()
                         .filter(DoubtsBesideOtherWorkFaultsTest::isOfPage)
-                        .findFirst()
-                        .flatMap(KeyInDoubt::undecidedWrite)
-                        .map(value -> new String(value, UTF_8));
+                        .flatMap(doubt -> doubt.undecidedWrite().stream())
+                        .map(value -> new String(value, UTF_8))
+                        .toList();
     }
 
     private static boolean isOfPage(KeyInDoubt doubt) {

@@ -78,8 +78,7 @@ public final class DoubtCheck {
             return read.getChanges().getSince();
         }
         boolean isHeld = table.holds().stream()
-                .anyMatch(hold ->
-                        hold.getTimestamp() == snapshot && !hold.getName().startsWith(Doubts.BACKUP_HOLD));
+                .anyMatch(hold -> hold.getTimestamp() == snapshot && !Doubts.isBackupsHold(hold.getName()));
         return isHeld ? snapshot : Long.MAX_VALUE;
     }
 
@@ -215,7 +214,9 @@ public final class DoubtCheck {
                 version != null
                         && version.value() != null
                         && covers(rule, key, version.commit())
-                        && Deletions.took(rule.getSweep(), key, version.commit());
+                        && (rule.getCause() == Doubt.Cause.LOADED
+                                ? Deletions.reaches(rule.getSweep(), version.commit())
+                                : Deletions.took(rule.getSweep(), key, version.commit()));
             case STALE -> covers(rule, key, Long.MAX_VALUE) && (version == null || version.commit() < rule.getUntil());
             case UNDECIDED, UNRECOGNIZED -> false;
         };
