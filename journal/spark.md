@@ -14,6 +14,21 @@ Spark does not tell a source when it has finished with it. A lost partition is c
 | A snapshot for each `load()`, and a hold for each | A loop of loads takes all 100 holds before the garbage collector runs, and backups then fail. |
 | **A snapshot for each `load()`, and one hold at the application's oldest** | It ends as Spark's own shuffle files do: when the frame is collected, or the application ends. A lease covers a dead driver. |
 
+A standby keeps only the very snapshot that is held, so there [each has a hold](bugs/spark-holds-miss-snapshots.md).
+
+## Views and Spark Connect
+
+A snapshot lives in the table object that Spark gets from the source. For a view of a catalog's table, and for a Spark Connect client, Spark [asks for a new object](bugs/spark-changes-its-snapshot.md) and does not say for whom.
+
+| option | |
+|---|---|
+| Hang the snapshot on the view's definition, found by the name in the scan's `Origin` | Built, and it kept the snapshot of local and global views that were read alone. But Spark resolves a table once for a whole query, and every mention gets the first one's origin. `t EXCEPT SELECT * FROM frozen` had 0 records in place of 1. By the same cause a query that names the view first would read the table at the view's old snapshot, which is a new wrong answer. And a view of a DataFrame has no name in its origin. |
+| One snapshot for each table and session | Not built. A query would miss the `INSERT` before it, and no `load()` could see later writes. |
+| Refuse when the view is read | Not built. A query that names the table first never asks the source about the view. |
+| **Refuse when the view is created, and refuse a Connect client's `load()`, unless there is a `hold`** | It reads the calling thread's stack and the statement's text, which are no interface of Spark's. Tests pin the views to Spark 4.3. If a later Spark renames those methods, the refusal is lost, and nothing else. |
+
+A temporary view of a permanent view is not caught. As it is created, the source sees only the permanent view's text, just as in a plain query. A rule in Spark's analyzer could see it, but users would have to name an extension when they start Spark.
+
 ## Tasks that Spark has given up
 
 Puts can be repeated. But a paused executor may wake after the job has ended, and overwrite what somebody has written since.

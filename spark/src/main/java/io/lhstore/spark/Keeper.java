@@ -11,15 +11,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.UUID;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerApplicationEnd;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * Keeps an application's snapshots of one cluster readable. Spark may compute any part again for as long as its frame
  * exists, so a snapshot is let go once its frame has been garbage collected, or the application ends.
  *
- * <p>A cluster has few holds, and one keeps all later snapshots too. So there is one, at the oldest.
+ * <p>A cluster has few holds, and one keeps all later snapshots too. So there is one, at the oldest that can
+ * still be held. A standby keeps only the very snapshot that is held, so each of its snapshots has a hold of its own.
  */
 final class Keeper extends SparkListener {
     private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
@@ -35,17 +38,27 @@ final class Keeper extends SparkListener {
     /** How long a dead driver's hold stays. */
     private static final Duration LEASE = Duration.ofMinutes(15);
 
+    /** Half of the holds that a cluster can have. */
+    private static final int MOST_OF_STANDBY = 50;
+
     private static final long REVIEW_MILLIS = 10_000;
     private static final Map<List<?>, Keeper> ALL = new HashMap<>();
 
     /** The open snapshot is all that keeps it if the certificate may take no hold. */
-    private record Kept(WeakReference<Pinned> user, Snapshot snapshot) {}
+    private record Kept(WeakReference<Pinned> user, Snapshot snapshot, boolean ofStandby) {
+        long timestamp() {
+            return snapshot.timestamp();
+        }
+    }
 
     private final List<?> key;
     private final Store store;
     private final List<Kept> kept = new ArrayList<>();
     private final Timer timer = new Timer("lhstore-holds", true);
-    private Holds.@Nullable Hold hold;
+
+    /** The holds' names, by their timestamps. Some may have ended. */
+    private final Map<Long, String> names = new HashMap<>();
+
     private boolean wasRefused;
 
     private Keeper(List<?> key, Store store) {
@@ -83,14 +96,49 @@ final class Keeper extends SparkListener {
     private synchronized Pinned add(Options options) {
         Table table = options.tableIn(store);
         int buckets = store.admin().table().getBuckets();
+        // Asked first, so that a promotion in between costs at most a needless hold.
+        boolean isStandby = store.admin()
+                .standby()
+                .status()
+                .filter(status -> !status.state().matches("promoted|abandoned"))
+                .isPresent();
+        if (isStandby && options.hold() == null) {
+            requireRoomOnStandby();
+        }
         Snapshot snapshot = options.hold() == null ? store.snapshot() : store.snapshotAt(timestampOf(options.hold()));
         Pinned pinned =
                 new Pinned(table, snapshot.timestamp(), snapshot.cursor().generation(), buckets);
-        kept.add(new Kept(new WeakReference<>(pinned), snapshot));
-        if (hold == null || snapshot.timestamp() < hold.timestamp()) {
+        Kept added = new Kept(new WeakReference<>(pinned), snapshot, isStandby);
+        kept.add(added);
+        if (!isHeld(added)) {
             review();
         }
         return pinned;
+    }
+
+    private void requireRoomOnStandby() {
+        if (names.size() >= MOST_OF_STANDBY) {
+            // Only a collection shows which frames are gone.
+            System.gc();
+            review();
+        }
+        if (names.size() >= MOST_OF_STANDBY) {
+            throw new IllegalArgumentException(
+                    "this application reads " + MOST_OF_STANDBY + " snapshots of a standby"
+                            + " already, and each takes a hold: drop some DataFrames, or let them share one with the option 'hold'");
+        }
+    }
+
+    /** Asks the cluster, since a hold may have ended while the driver slept. */
+    private boolean isHeld(Kept added) {
+        return store.admin().holds().list().stream()
+                .filter(hold -> names.containsValue(hold.name()))
+                .anyMatch(hold -> kept.stream()
+                        .anyMatch(each -> each.timestamp() == hold.timestamp()
+                                && (each.timestamp() == added.timestamp()
+                                        || (!each.ofStandby
+                                                && !added.ofStandby
+                                                && each.timestamp() < added.timestamp()))));
     }
 
     private long timestampOf(String name) {
@@ -106,28 +154,53 @@ final class Keeper extends SparkListener {
                 kept.stream().filter(each -> each.user.get() == null).toList();
         kept.removeAll(unused);
         unused.forEach(each -> each.snapshot.close());
-        Holds.Hold earlier = hold;
-        hold = kept.stream()
-                .map(Kept::snapshot)
-                .min(Comparator.comparingLong(Snapshot::timestamp))
-                .map(this::holdAt)
-                .orElse(null);
-        if (earlier != null && (hold == null || !hold.name().equals(earlier.name()))) {
-            store.admin().holds().release(earlier.name());
+        kept.sort(Comparator.comparingLong(Kept::timestamp));
+        Set<Long> needless = new HashSet<>(names.keySet());
+        boolean areLaterHeld = false;
+        for (Kept each : kept) {
+            if (areLaterHeld && !each.ofStandby) {
+                continue;
+            }
+            needless.remove(each.timestamp());
+            try {
+                hold(each.snapshot);
+                areLaterHeld |= !each.ofStandby;
+            } catch (RefusedException e) {
+                if (!String.valueOf(e.getMessage()).contains("too old")) {
+                    if (!wasRefused) {
+                        LOG.warn(
+                                "a snapshot with no hold lasts six hours if the driver never stalls: {}",
+                                e.getMessage());
+                    }
+                    wasRefused = true;
+                    // The others would be refused too, and the holds that there are may be all that keeps them.
+                    names.values().forEach(this::renew);
+                    return;
+                }
+            }
+        }
+        for (long timestamp : needless) {
+            store.admin().holds().release(Objects.requireNonNull(names.get(timestamp)));
+            names.remove(timestamp);
         }
     }
 
-    private Holds.@Nullable Hold holdAt(Snapshot oldest) {
-        String name =
-                hold != null && hold.timestamp() == oldest.timestamp() ? hold.name() : "spark-" + UUID.randomUUID();
+    private void hold(Snapshot snapshot) {
+        String name = names.get(snapshot.timestamp());
+        if (name == null || !renew(name)) {
+            Holds.Hold hold =
+                    store.admin().holds().create(name == null ? "spark-" + UUID.randomUUID() : name, snapshot, LEASE);
+            names.put(hold.timestamp(), hold.name());
+        }
+    }
+
+    /** Unlike a creation, this works for a snapshot from before a promotion. */
+    private boolean renew(String name) {
         try {
-            return store.admin().holds().create(name, oldest, LEASE);
+            store.admin().holds().renew(name, LEASE);
+            return true;
         } catch (RefusedException e) {
-            if (!wasRefused) {
-                LOG.warn("reading with no hold, which lasts six hours if the driver never stalls: {}", e.getMessage());
-            }
-            wasRefused = true;
-            return null;
+            return false;
         }
     }
 

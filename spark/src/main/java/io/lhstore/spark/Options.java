@@ -35,7 +35,9 @@ record Options(
                 throw new IllegalArgumentException("lhstore has no option '" + name + "', only " + KNOWN);
             } else if (!KNOWN.contains(name.toLowerCase(Locale.ROOT)) && !given.containsKey("table")) {
                 throw new IllegalArgumentException(
-                        "name lhstore's table with the option 'table', even if it is 'default'");
+                        "name lhstore's table with the option 'table', even if it is 'default'."
+                                + " saveAsTable() and writeTo().create() pass no options on, so they are not supported: use"
+                                + " save(), or CREATE TABLE ... OPTIONS and then INSERT INTO");
             }
         }
         String parts = given.getOrDefault("parts", "0");

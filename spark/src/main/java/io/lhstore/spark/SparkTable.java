@@ -25,6 +25,10 @@ final class SparkTable implements SupportsRead, SupportsWrite {
         this.given = given;
         options = Options.of(given);
         this.schema = schema;
+        if (options.hold() == null) {
+            Callers.refuseLoadBySparkConnect();
+            Callers.refuseViewOfQuery();
+        }
     }
 
     @Override
@@ -35,6 +39,9 @@ final class SparkTable implements SupportsRead, SupportsWrite {
     @Override
     @SuppressWarnings("deprecation") // Spark 3.5 has nothing else.
     public StructType schema() {
+        if (options.hold() == null) {
+            Callers.refuseViewOfFrame();
+        }
         return schema;
     }
 
