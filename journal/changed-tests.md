@@ -888,7 +888,7 @@ By a model that had written none of these. It read the changes, and did not run 
 | test | verdict |
 |---|---|
 | `ValueLogTest`, a check beside a punch | As strict. The flag that is gone was set by a salvage or a suspicion, and each now fails the test. |
-| `RecoveredStandbyTest.soItDoesIfTheRecoveryEndsAnUpgrade` | As strict for what is still allowed: the old form recovered at level 6, which served half transactions and is now refused. **It covers less:** no test now has a standby that 0.6.0 stopped after a recovery go on after the upgrade, though the code for that stays. |
+| `RecoveredStandbyTest.soItDoesIfTheRecoveryEndsAnUpgrade` | As strict for what is still allowed: the old form recovered at level 6, which served half transactions and is now refused. **It covers less:** no test now has a standby that 0.6.0 stopped after a recovery go on after the upgrade, though the code for that stays. It did so in one run on real processes. |
 | `LossesTest`, `DiagnosisTest` | As strict: only their fixtures' levels rose, and no assertion changed. `RecoveryInUpgradeTest` has the refusal and the wait that the old levels would now meet. |
 | `LossCheck` | Stricter: it no longer excuses a recovery at a lower level. |
 | `EarlyPromotionTest` | As strict: its setup was split in the same order, and a case was added. |
