@@ -200,6 +200,10 @@ final class Membership {
         welcomed |= isMember()
                 && frame.getCluster() == context.generation()
                 && (context.siblings.index() > 0 || !context.siblings.contains(frame.getFrom()));
+        if (Seeds.isDismissal(message.getJoin())) {
+            // The node that it is meant for has stopped by now, and a stranger's answer would alarm the sender.
+            return;
+        }
         if (message.hasWelcome()) {
             onWelcome(frame, message.getWelcome());
         } else if (message.hasPledgeRequest() || message.hasPledge()) {
@@ -232,6 +236,9 @@ final class Membership {
 
     /** Any frame that reaches a node in no cluster. */
     void notice(Frame frame) {
+        if (frame.getPeerList().stream().anyMatch(message -> Seeds.isDismissal(message.getJoin()))) {
+            return;
+        }
         pledging.notice(frame);
         // Its own later loops keep greeting it, whatever has become of its seeds.
         if (frame.getPeerList().stream()
@@ -344,6 +351,10 @@ final class Membership {
 
     void greet(String address) {
         seeds.greet(address, self());
+    }
+
+    void dismiss(String address) {
+        seeds.dismiss(address, self());
     }
 
     /** Takes a newer table, from the control group or from this node's own log. */

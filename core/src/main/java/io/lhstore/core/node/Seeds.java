@@ -79,6 +79,15 @@ final class Seeds {
         return join.getId() == NO_SUCH_NODE;
     }
 
+    /** A greeting for an address that a recovery has given up. It lays no claim to a new node there. */
+    void dismiss(String address, Member self) {
+        greet(address, self.toBuilder().setState(Member.State.REMOVED).build());
+    }
+
+    static boolean isDismissal(Member join) {
+        return isGreeting(join) && join.getState() == Member.State.REMOVED;
+    }
+
     /** An answer to the survey. */
     void heard(long cluster) {
         heardAtByCluster.put(cluster, context.now());

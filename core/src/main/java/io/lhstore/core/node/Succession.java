@@ -201,8 +201,14 @@ final class Succession {
         for (int draw = 0; draw < DRAWS; draw++) {
             Member member = context.layout.member(
                     1 + context.random.nextInt(context.layout.members().size()));
-            if (member != null && (mayBeSilent(member) || mayLiveOn(member)) && member.getId() != context.self()) {
+            if (member == null || member.getId() == context.self()) {
+                continue;
+            }
+            if (mayBeSilent(member)) {
                 membership.greet(member.getAddress());
+                break;
+            } else if (mayLiveOn(member)) {
+                membership.dismiss(member.getAddress());
                 break;
             }
         }

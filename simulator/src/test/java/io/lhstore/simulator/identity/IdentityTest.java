@@ -97,6 +97,22 @@ class IdentityTest {
         assertThat(hosts.get(3).inspect().getMember().getId()).isEqualTo(3);
     }
 
+    /** The sender would take the answer for a sign that its own folder is in the wrong cluster. */
+    @Test
+    void aGreetingForAGivenUpAddressDrawsNoAnswerFromAStranger() {
+        found(7, 1);
+        wires.tap((_, _, frame) -> {
+            var marked = frame.toBuilder();
+            marked.getPeerBuilderList().stream()
+                    .filter(peer -> peer.hasJoin())
+                    .forEach(peer -> peer.getJoinBuilder().setState(Member.State.REMOVED));
+            return marked.build();
+        });
+        startEmpty(2, 1);
+        world.run(5 * SECOND);
+        assertThat(clusters()).containsExactly(7L, 0L);
+    }
+
     @Test
     void aJoinThatLeadsToTwoClustersIsRefused() {
         found(7, 1);

@@ -155,6 +155,27 @@ class GenerationFaultsTest extends Script {
     }
 
     @Test
+    void aGivenUpAddressIsFreeForANewCluster() {
+        start(3, 1);
+        Host reused = cluster.host(1);
+        reused.crash();
+        cluster.host(2).destroy();
+        seconds(5);
+        new Rescuer(cluster).recover(List.of(1, 2));
+        seconds(30);
+        leftInPieces = true;
+        // As if its --join led elsewhere.
+        cluster.wires.tap((from, _, frame) ->
+                from.equals(reused.port()) ? frame.toBuilder().clear().build() : frame);
+
+        restartEmpty(reused);
+        seconds(10);
+
+        assertThat(reused.inspect().getMember().getId()).isZero();
+        assertThat(reused.inspect().getCondition().getAgainstInit()).isEmpty();
+    }
+
+    @Test
     void soTheyDoIfTheyTakeTheOnlySurvivorToBeDraining() {
         start(4, 1);
         Host survivor = cluster.host(4);
