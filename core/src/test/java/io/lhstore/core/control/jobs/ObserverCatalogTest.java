@@ -3,6 +3,7 @@ package io.lhstore.core.control.jobs;
 import static io.lhstore.protocol.ObserverDefinitions.sparesRecipes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Table;
@@ -34,6 +35,26 @@ class ObserverCatalogTest {
         catalog.drop("old");
         catalog.define(old);
         assertThat(sparesRecipes(catalog.observers(), old)).isTrue();
+    }
+
+    /** A backup and a standby carry only the definitions. */
+    @KnownIssue("whether it is silenced")
+    void soItDoesInTheClusterThatGetsItsDefinition() {
+        ObserverCatalog source = atLevel(6);
+        source.define(ObserverDefinition.newBuilder().setName("old").build());
+        ObserverCatalog restored = atLevel(8);
+
+        source.observers().getObserversList().forEach(restored::define);
+
+        assertThat(sparesRecipes(restored.observers(), restored.observers().getObservers(0)))
+                .as("whether it is silenced")
+                .isFalse();
+    }
+
+    private static ObserverCatalog atLevel(int level) {
+        Layout layout = new Layout();
+        layout.apply(Table.newBuilder().setVersion(1).setFeatureLevel(level).build());
+        return new ObserverCatalog(layout);
     }
 
     @Test
