@@ -36,3 +36,14 @@ Left:
 
 Left: a recovery and a refill judge single keys. They now keep all that look like additions, for the next pass to judge. But the sum that 0.7.0 folded into the empty column looks like any value, and is left out if it was due by its own age.
 A counter with over 25,000 unfolded additions expires in several transactions.
+
+## What a tester showed
+
+A model tested this on real processes, and found [one race](bugs/expiry-takes-a-sum-beside-an-addition.md). These stay open, and `MistakenRecipesTest` has them:
+
+- After a refill, 9 of 12 deleted lookalikes were back, and 8 of 12 busy counters had lost the sum that 0.7.0 had folded. To load every 8-byte value of an empty column instead would bring back expired keys.
+- A rule deleted the terms of an index without its number, which 0.7.0 spared. An index of 0.6.0 has only one record, so one lost bucket is enough.
+- So it did for a sound index whose name has `#index/` four times, since only four places in a row are tried as the name's end.
+
+An observer of 0.6.0 is silenced for recipes' keys by any restore, also from a backup of the upgraded cluster (`ObserverCatalogTest`).
+A certificate whose prefix reaches past `#index` can't read the number, and so does not vouch. That has no test.

@@ -6,9 +6,16 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Page;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.script.Hold;
 import io.lhstore.simulator.script.SweepScript;
+import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.NullMarked;
@@ -52,6 +59,36 @@ class ExpiringCountersTest extends SweepScript {
         }
         seconds(5);
         assertThat(columns("site/counter") + columns("site/folded")).isZero();
+    }
+
+    /** Releases up to 0.7.0 fold a counter into its empty column. */
+    @Test
+    void anAdditionThatComesDuringTheStepSavesAFoldedSum() {
+        start(3, 4);
+        String row = keys("site", 20).stream()
+                .filter(any -> !sweeperOf(any).equals(leader(Groups.ORACLE)))
+                .findFirst()
+                .orElseThrow();
+        put(key(row, new byte[0]), NUMBER);
+        seconds(31);
+        Hold<Request> starts = holdStarts().from(sweeperOf(row).port());
+        ClusterJob rule = submit(task(Action.EXPIRE).setName("idle").setAfterMillis(30_000));
+        until("the step asks for its start", starts::hasCaught);
+        Hold<Response> granted =
+                hold(Response.class, _ -> true).to(sweeperOf(row).port());
+        starts.release();
+        until("it has been given one", granted::hasCaught);
+        granted.stopCatching();
+
+        add(row, 1, NUMBER);
+        granted.release();
+        reach(rule, now -> now.getSweep().getStage() == SweepPlan.Stage.RESTING);
+
+        assertThat(columns(row)).isEqualTo(2);
+    }
+
+    private Host sweeperOf(String row) {
+        return leader(cluster.layout.owner(Keys.hash(key(row, new byte[0]))));
     }
 
     private void add(String row, int additions, ByteString value) {

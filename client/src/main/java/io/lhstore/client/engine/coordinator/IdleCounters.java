@@ -92,8 +92,12 @@ final class IdleCounters {
                     return CompletableFuture.completedFuture(due);
                 } else if (!page.resume().isEmpty() && isIdle() && !isFull()) {
                     return readBelow(page.resume());
+                } else if (!seen.isEmpty()) {
+                    return readFirst(row);
                 }
-                return seen.isEmpty() ? CompletableFuture.completedFuture(due) : readFirst(row);
+                // Its one column goes whatever it holds, but that may be a counter's sum.
+                failIfWritten();
+                return CompletableFuture.completedFuture(due);
             });
         }
 
@@ -116,11 +120,15 @@ final class IdleCounters {
                 // The other pages count the rest.
                 return due;
             }
-            // An addition that comes before the step commits makes it fail.
-            reads = reads == null ? writes.dependOnReads() : reads;
-            reads.listed(new RowSpan(row, ByteString.EMPTY));
+            failIfWritten();
             due.forEach(entry -> seen.put(entry.getKey(), entry));
             return List.copyOf(seen.values());
+        }
+
+        /** An addition that comes before the step commits makes it fail. */
+        private void failIfWritten() {
+            reads = reads == null ? writes.dependOnReads() : reads;
+            reads.listed(new RowSpan(row, ByteString.EMPTY));
         }
 
         private Request.Scan.Builder listing(int limit) {
