@@ -16,11 +16,12 @@ It lacks the later fixes of keys in doubt and of rows that are named like an ind
 
 ## Availability
 
-- Two restarted nodes of five no longer stand in for a dead one, in the control group and the oracle: [why](old-minority.md).
+- Two restarted nodes of five no longer stand in for a dead one, in the control group, the oracle and buckets of five replicas: [why](old-minority.md).
 - A recovery refuses more keys, in a large store a whole rebuilt bucket, until the operator accepts them: [why](doubts-for-every-reader.md).
 - A recovery in an upgrade needs every survivor on the new release first.
 
 ## Other work
 
+- A model tester compared the rules for waiting with 0.7.0, in one or two runs on a crowded machine. With `request-limit` at 1,200, transactions with two turns made 32 commits a second against 48. Bulk commits on cold nodes were resent five times as often, at the same rate. On 512 MiB, the slowest transaction of 1,000 keys took 11 to 18 s against 7.
 - A feed repeats about a minute of changes after a reader's death, or a change of the control group's leader: [why](lost-batches.md).
 - `Versions` writes one more key. An import lists each versioned key that it overwrites, one after the other. For 5,000 such keys it took 31 s, and 0.7.0's 2.7 s. That was one run each on a crowded machine, before the import's last fixes.
