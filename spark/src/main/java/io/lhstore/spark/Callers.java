@@ -2,10 +2,15 @@ package io.lhstore.spark;
 
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedView;
 import org.apache.spark.sql.catalyst.parser.ParseException;
+import org.apache.spark.sql.catalyst.plans.logical.AlterViewAs;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.CurrentOrigin;
 import org.apache.spark.sql.execution.command.CreateViewCommand;
+import org.apache.spark.sql.internal.SessionState;
 import scala.Option;
 
 /**
@@ -15,6 +20,10 @@ import scala.Option;
 final class Callers {
     private static final String VIEW = "a temporary view of a table in Spark's catalog can't keep one snapshot: use"
             + " CREATE TEMPORARY VIEW ... USING lhstore OPTIONS (...) or a load(), or give the table the option 'hold'";
+
+    /** The parser alone does not recognize one with parameters or {@code IDENTIFIER()}. */
+    private static final Pattern CREATES_VIEW = Pattern.compile(
+            "(?is)\\s*create\\s+(or\\s+replace\\s+)?(global\\s+)?temp(orary)?\\s+view\\b(?!.*using\\s+lhstore)");
 
     private Callers() {}
 
@@ -39,16 +48,25 @@ final class Callers {
     /** Spark looks the table up as it checks the view's query, and then keeps only the text. */
     static void refuseViewOfQuery() {
         Option<String> statement = CurrentOrigin.get().sqlText();
-        if (statement.isDefined() && createsTemporaryView(statement.get())) {
+        if (statement.isDefined()
+                && statement.get().toLowerCase(Locale.ROOT).contains("view")
+                && definesTemporaryView(statement.get())) {
             throw new IllegalArgumentException(VIEW);
         }
     }
 
-    private static boolean createsTemporaryView(String sql) {
+    private static boolean definesTemporaryView(String sql) {
+        if (CREATES_VIEW.matcher(sql).lookingAt()) {
+            return true;
+        }
         try {
-            // A permanent view and one with USING are parsed as other commands.
-            return sql.toLowerCase(Locale.ROOT).contains("view")
-                    && SparkSession.active().sessionState().sqlParser().parsePlan(sql) instanceof CreateViewCommand;
+            SessionState session = SparkSession.active().sessionState();
+            LogicalPlan command = session.sqlParser().parsePlan(sql);
+            // A permanent view and one with USING are created by other commands.
+            return command instanceof CreateViewCommand
+                    || (command instanceof AlterViewAs alter
+                            && alter.child() instanceof UnresolvedView view
+                            && session.catalog().isTempView(view.multipartIdentifier()));
         } catch (ParseException notAStatement) {
             return false;
         }

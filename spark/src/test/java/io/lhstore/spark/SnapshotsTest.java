@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.apache.spark.sql.DataFrameReader;
 import org.apache.spark.sql.Dataset;
@@ -95,7 +96,14 @@ class SnapshotsTest {
     @Test
     void aTemporaryViewOfACatalogsTableNeedsAHold() {
         createWithOneRow("t");
+        spark.sql("create temporary view altered as select 1");
+        assertThatThrownBy(() -> spark.sql(
+                        "create temporary view frozen as select * from t where n = :n",
+                        Map.<String, Object>of("n", "1")))
+                .hasMessageContaining("'hold'");
         for (String view : List.of(
+                "alter view altered as select * from t",
+                "create temporary view identifier('frozen') as select * from t",
                 "create temporary view frozen as select * from t",
                 "/* kept */ CREATE OR REPLACE GLOBAL TEMP VIEW frozen AS SELECT (SELECT count(*) FROM t) AS n",
                 "create temporary view frozen as with w as (select * from t) select * from w")) {
@@ -110,6 +118,7 @@ class SnapshotsTest {
         spark.sql("create temporary view direct " + source + ")");
         spark.sql("create temporary view of_direct as select * from direct");
         spark.sql("create view lasting as select * from t");
+        spark.sql("alter view lasting as select row from t");
         List<String> views = List.of("of_held", "of_held_frame", "direct", "of_direct", "lasting");
         assertThat(views).map(SnapshotsTest::count).containsOnly(1L);
         insert("t", "b");
