@@ -120,6 +120,7 @@ final class LoadedKeys {
     private static Doubt doubt(long before, List<Long> commits, long since) {
         return Doubt.newBuilder()
                 .setCause(Doubt.Cause.LOADED)
+                .setAllTables(true)
                 .setSweep(Deletions.reach(RevivedKeys.ALL_KEYS, before, commits))
                 .addRanges(Doubts.over(Range.ALL).setSince(since))
                 .setOrigin(

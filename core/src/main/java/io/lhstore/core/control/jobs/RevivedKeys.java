@@ -67,9 +67,12 @@ final class RevivedKeys {
                         Doubts.over(Range.of(lost.getGroup(), lost.getLevel())).build())
                 .toList();
         doubts.add(doubt(
-                Deletions.reach(ALL_KEYS, firstEnd(retired, plan.getTimestamp()), List.of()),
-                beyondMemory,
-                "its bucket has missed more sweeps than the cluster remembers, and one may have deleted it"));
+                        Deletions.reach(ALL_KEYS, firstEnd(retired, plan.getTimestamp()), List.of()),
+                        beyondMemory,
+                        "its bucket has missed more sweeps than the cluster remembers, and one may have deleted it")
+                .toBuilder()
+                .setAllTables(true)
+                .build());
         if (mayHaveCombiners) {
             long now = plan.getTimestamp();
             doubts.add(doubt(Deletions.reach(ADDITIONS, now, List.of()), lacking(plan, now, 0), FOLDED));

@@ -214,7 +214,7 @@ public final class DoubtCheck {
                 version != null
                         && version.value() != null
                         && covers(rule, key, version.commit())
-                        && (rule.getCause() == Doubt.Cause.LOADED
+                        && (rule.getAllTables()
                                 ? Deletions.reaches(rule.getSweep(), version.commit())
                                 : Deletions.took(rule.getSweep(), key, version.commit()));
             case STALE -> covers(rule, key, Long.MAX_VALUE) && (version == null || version.commit() < rule.getUntil());

@@ -3,9 +3,14 @@ package io.lhstore.core.control.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.txn.view.DoubtCheck;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.Doubt;
@@ -15,13 +20,37 @@ import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RevivedKeysTest {
     private static final ByteString KEY = Keys.encode(new byte[] {'s'}, new byte[0]);
     private static final long RECOVERY = 1_000_000;
+
+    @Test
+    void aSurvivorThatMissedTooManySweepsIsInDoubtInEveryTable() {
+        ClusterJob.Builder sweep = ClusterJob.newBuilder();
+        sweep.getSweepBuilder().setEnded(20);
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().setTimestamp(30);
+        plan.addGroupsBuilder().setSurvivor(1).setSince(10);
+        BucketState.Builder state = BucketState.newBuilder();
+        new RevivedKeys(List.of(), ObserverSet.getDefaultInstance())
+                .ofSurvivors(plan.build(), Collections.nCopies(Layout.MOST_RETIRED, sweep.build()))
+                .forEach(rule ->
+                        state.getDoubtsBuilder().addDoubts(rule.toBuilder().setId(1)));
+        DoubtCheck check = DoubtCheck.of(new Bucket(0, state.build(), null, null), new Layout());
+
+        for (long table : List.of(TableIds.DEFAULT, TableIds.next(0, 1, new Random(1)))) {
+            ByteString key = Keys.encode(table, new byte[] {1}, new byte[0]);
+            assertThat(check.find(key, new Version(key, 5, 6, key), 40))
+                    .as("table %s", table)
+                    .isNotNull();
+            assertThat(check.find(key, new Version(key, 31, 32, key), 40)).isNull();
+        }
+    }
 
     @Test
     void aStoppedDeletionLeavesDoubtOnlyWhereTheSurvivorMayLackItsWork() {
