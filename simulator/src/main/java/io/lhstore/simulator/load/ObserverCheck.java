@@ -30,6 +30,9 @@ final class ObserverCheck {
     private static final class Trail {
         final NavigableSet<Long> writes = new TreeSet<>();
 
+        /** Those of the writes whose voucher some replica has applied. */
+        final Set<Long> vouched = new HashSet<>();
+
         /** The start by the commit timestamp. */
         final NavigableMap<Long, Long> triggers = new TreeMap<>();
 
@@ -88,8 +91,14 @@ final class ObserverCheck {
         ByteString key = version.key();
         long start = version.start();
         long commit = version.commit();
-        if (KeyKind.of(key) == KeyKind.STAND_IN || KeyKind.of(key) == KeyKind.TALLY || Notices.isVoucher(key)) {
+        if (KeyKind.of(key) == KeyKind.STAND_IN || KeyKind.of(key) == KeyKind.TALLY) {
             return;
+        } else if (Notices.isVoucher(key)) {
+            // It is this lock's commit that notifies. So it takes its key's place in the order, and adds no change.
+            Trail trail = applied(Notices.notice(Observing.WATCH, Notices.subject(key)), commit);
+            if (trail.vouched.add(commit)) {
+                trail.applied.addLast(new Event(commit, ByteString.EMPTY));
+            }
         } else if (!KeyKind.of(key).isInternal()) {
             if (!Sweeping.isOfIndex(key) && !Keys.isInNamedTable(key)) {
                 applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
