@@ -916,7 +916,7 @@ By a model that had written none of these. It judged by reading, and ran nothing
 | `ObserverCheck`, a late voucher | The old form was wrong: it dated a lookalike's notification by the row's lock, but the voucher's commit makes it. The run that follows is one for "a change that the run already saw", which the manual allows. A voucher adds no change, so the bound on runs and the check for losses are the same. A run that only the row's own lock could explain now fails. |
 | `chaos`, `RESTART_BESIDE_DEAD` | As strict for what is still promised. With three replicas nobody is trusted, and single restarts are unchanged. **It covers less:** four nodes restart together only 39 s after the death, and no longer after 4 s. With five replicas, a bucket's trust could hide a needless wait of the control group. |
 | `RecoveryFaultsTest.theClusterCarriesOnWithoutTheCommand...` | The old form was wrong: beside an undecided lock without a footprint, any key of the lost range may be stale. The exact list is new, and every old assertion stays. The key is now read only after `keep --all`. |
-| `MistakenRecipesTest`, an index with `#index/` four times | Stricter: the same body, and it must pass. **But the fix trades one fault for another.** The new expected failure, a page with five, is a case that the fix itself broke. It also contradicts `test_recipe_upkeep.py`'s page with 1,000, which was not wrong. |
+| `MistakenRecipesTest`, an index with `#index/` four times | Stricter: the same body, and it must pass. **But the fix trades one fault for another.** The new expected failure, a page with five, is a case that the fix itself broke. It also contradicts `test_recipe_upkeep.py`'s page with 1,000, which was not wrong. That fix was therefore undone, and the test is as it was. |
 | `SavedClusterTest` | As strict: both assertions moved to `SavedCluster.check` unchanged. |
 | `GatewayTest`, older cases | As strict: only the two changes that are judged above. |
 | `KubernetesTest`, older cases | As strict: the arguments of `init` come from the manifest to which they moved. |

@@ -12,7 +12,16 @@ The two commits ran in turn on an otherwise idle AMD EPYC machine of 32 cores, e
 | e653ab40 | 22,407; 23,109; 25,297 | 63.2; 63.7; 55.8 | 243; 234; 210 |
 
 No answer was wrong. The ranges overlap, and both sides grew faster from run to run, so this shows no cost and no gain. e653ab40 has the [rules for waiting work](waiting.md), the new quorum and the tables' checks.
-It lacks the later fixes of keys in doubt and of rows that are named like an index's. The runs end about when the retention time does, so they show little of clean-up. No other workload was timed.
+It lacks the later fixes of keys in doubt and of rows that are named like an index's. The runs end about when the retention time does, so they show little of clean-up.
+
+The finished fixes were then timed in the same way, with `crawl --pages 20000 --clients 2000 --concurrency 800 --warm-up 35 --seconds 20`, and on the same cluster `hot --pages 20000 --concurrency 128 --warm-up 8 --seconds 15`.
+
+| | `crawl`, a second | servers' CPU, µs | `hot`, a second | servers' CPU, µs |
+|---|---|---|---|---|
+| 0.7.0 | 16,198; 20,622; 18,033 | 321; 248; 287 | 12,675; 13,851; 14,344 | 340; 314; 291 |
+| e90f6280 | 17,345; 19,609; 19,482 | 300; 258; 265 | 11,639; 13,057; 12,766 | 362; 326; 328 |
+
+`crawl` shows no difference. On so few pages, its slowest 0.1% took 7 to 9 s on both sides. **`hot` was 6 to 11% slower in each of the three pairs,** though the ranges overlap. Nobody has traced that, and the rules for waiting are the suspect. No other workload was timed.
 
 ## Availability
 

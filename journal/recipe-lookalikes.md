@@ -43,7 +43,7 @@ A model tested this on real processes, and found [one race](bugs/expiry-takes-a-
 
 - After a refill, 9 of 12 deleted lookalikes were back, and 8 of 12 busy counters had lost the sum that 0.7.0 had folded. To load every 8-byte value of an empty column instead would bring back expired keys.
 - A rule deleted the terms of an index without its number, which 0.7.0 spared. An index of 0.6.0 has only one record, so one lost bucket is enough.
-- So it did for a sound index whose name has `#index/` four times, since only four places in a row are tried as the name's end. That is fixed: a row with more places goes by its name, as in 0.7.0. So a page with five is still skipped. To try them all could cost 9 MB of reads for one stranger's URL.
+- So it did for a sound index whose name has `#index/` four times, since only four places in a row are tried as the name's end. Letting a row with more places go by its name mended that (4c864d2b), and was undone: a stranger's URL could hide a page again, which `test_recipe_upkeep.py` forbids. An index's name is the user's own choice. To try all places could cost 9 MB of reads for one URL.
 
 An observer of 0.6.0 is silenced for recipes' keys by any restore, also from a backup of the upgraded cluster (`ObserverCatalogTest`).
 A certificate whose prefix reaches past `#index` can't read the number, and so does not vouch. That has no test.

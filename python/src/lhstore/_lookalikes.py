@@ -1,6 +1,7 @@
 """Rows that are named like an index's. It must agree with the Java side's `RecipeKeys`."""
 
 import re
+from itertools import islice
 
 from lhstore._encoding import unscoped
 
@@ -8,7 +9,7 @@ MOST_ROWS = 1024
 
 _INDEX = b"#index"
 _ROW_BYTES = 8 << 10
-#: So many places in a row are tried as the end of an index's name. A row with more goes by its name.
+#: So many places in a row are tried as the end of an index's name.
 _MOST_NAMES = 4
 _NUMBER = re.compile(rb"0|[1-9]\d{0,3}")
 
@@ -19,7 +20,5 @@ def count_rows(scoped_row: bytes) -> list[bytes]:
     stem, _, number = row.rpartition(b"/")
     if table or not _NUMBER.fullmatch(number) or int(number) >= MOST_ROWS:
         return []
-    headers = [stem[: end.end() - 1] for end in re.finditer(_INDEX + b"/", stem)]
-    if len(headers) > _MOST_NAMES:
-        return []
+    headers = [stem[: end.end() - 1] for end in islice(re.finditer(_INDEX + b"/", stem), _MOST_NAMES)]
     return [count for header in headers for count in (header, header + b"/copy" + _INDEX) if len(count) <= _ROW_BYTES]

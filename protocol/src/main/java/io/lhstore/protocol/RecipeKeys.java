@@ -24,7 +24,7 @@ public final class RecipeKeys {
     public static final int MOST_NAMED = 8;
 
     private static final int LONGEST_NAMED = 128;
-    /** So many places in a row are tried as the end of an index's name. A row with more goes by its name, and is spared. */
+    /** So many places in a row are tried as the end of an index's name. */
     private static final int MOST_NAMES = 4;
 
     private static final int MOST_DIGITS = 4;
@@ -59,13 +59,9 @@ public final class RecipeKeys {
                 || isItem(key, numberAt)) {
             return List.of();
         }
-        int[] ends = IntStream.range(Keys.HEADER_BYTES, numberAt - INDEX_ROWS.size())
+        return IntStream.range(Keys.HEADER_BYTES, numberAt - INDEX_ROWS.size())
                 .filter(at -> has(key, at, INDEX_ROWS))
-                .toArray();
-        if (ends.length > MOST_NAMES) {
-            return List.of();
-        }
-        return IntStream.of(ends)
+                .limit(MOST_NAMES)
                 .mapToObj(at -> key.substring(Keys.HEADER_BYTES, at))
                 .flatMap(name -> Stream.of(name.concat(INDEX), name.concat(INDEX_COPY)))
                 .filter(row -> row.size() <= Limits.ROW_BYTES)

@@ -13,7 +13,6 @@ import io.lhstore.simulator.script.LostSweepsScript;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.NullMarked;
-import org.junit.jupiter.api.Test;
 
 /** Where a recipe's key is taken for an ordinary one, or the other way round. */
 @NullMarked
@@ -33,17 +32,7 @@ class MistakenRecipesTest extends LostSweepsScript {
     }
 
     @KnownIssue("the keys that are left")
-    void aPageIsDeletedHoweverOftenItsNameLooksLikeAnIndexs() {
-        start(3, 1);
-        put(key("site" + "#index/".repeat(5) + "page/2", "contents"));
-
-        end(submit(task(Action.DELETE)));
-
-        assertThat(left()).as("the keys that are left").isEmpty();
-    }
-
-    @Test
-    void anIndexIsSparedIfItsNameLooksLikeTheRowsOfFourOthers() {
+    void soIsOneWhoseNameLooksLikeTheRowsOfFourOthers() {
         start(3, 1);
         String three = "site" + "#index/".repeat(3);
         List<ByteString> spared = List.of(count(three), key(three + "#index//0", "contents"));
